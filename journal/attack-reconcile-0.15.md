@@ -34,6 +34,6 @@ A run that writes `dump-dates` also outdates a change to the pool's fields that 
 
 ## The tests
 
-Twenty conditions of identity, age and handles were taken out in turn, and the quick tests caught 16. Two that keep a member from stopping a run now have `TestNoMemberCanStopARunWithAQuestion`, and one was the date above. The fourth has `TestItsOwnExportAsksNothingAboutAHolderThatHasLeft`.
+Twenty conditions of identity, age and handles were taken out in turn, and the quick tests caught 16. Two that keep a member from stopping a run now have `TestNoMemberCanStopARunWithAQuestion`, and one was the date above. The fourth took an organisation with only a name for the departed holder of that id. Exports do not need that, so it is gone, and the run asks (`TestAnOrganisationThatIsOnlyANameIsAskedAbout`).
 
 The removed tests required thresholds, finer rules of order, version 6's sets or partly admitted groups, all of which were meant to go. The harness answers questions by itself, but `wantNoDifference` and `takeAnswered` do not, so a question that comes again still fails a test.

@@ -421,8 +421,10 @@ func TestNoMemberCanStopARunWithAQuestion(t *testing.T) {
 	}
 }
 
-func TestItsOwnExportAsksNothingAboutAHolderThatHasLeft(t *testing.T) {
-	r := newCustodial(t, dumpOfIDs("X9 A", "")...)
-	r.takeAnswered(nil, dumpOfIDs("- A", "")...)
+// Taking it for the holder that has left would give that holder the key, by which the newcomer's rows later find it.
+func TestAnOrganisationThatIsOnlyANameIsAskedAbout(t *testing.T) {
+	r, later := newCustodial(t, dumpOfIDs("X9 A", "")...), dumpOfIDs("- A", "")[0]
+	r.takeAnswered(nil, later)
 	r.wantNoDifference(r.export("delegated", everything), r.export("rpsl", everything))
+	r.wantQuestions("1 reused-id", nil, later, "organisation: X9\nsource: OTHER\n")
 }

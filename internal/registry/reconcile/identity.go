@@ -3,7 +3,6 @@ package reconcile
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -184,14 +183,7 @@ func (c *census) agrees(l *link) bool {
 	case !l.byID || key != "" && l.party.key != "":
 		return false
 	}
-	return c.isMember[l.holder] || c.keepsNumbers(l) || l.party.isOnlyAName()
-}
-
-// isOnlyAName is true of the organisation that an export makes up for a holder with no numbers.
-func (p *party) isOnlyAName() bool {
-	return len(p.rows) == 0 && !slices.ContainsFunc(slices.Collect(maps.Keys(p.fields)), func(field string) bool {
-		return field != entry.FieldHandle && field != rpsl.FieldOrganisation && field != "source"
-	})
+	return c.isMember[l.holder] || c.keepsNumbers(l)
 }
 
 // A pairing says who is who, one to one.
