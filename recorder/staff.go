@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/trust"
 )
 
 // With -staff, the operators' and trustees' tools run beside the load and the faults.
@@ -83,6 +84,16 @@ type backup struct {
 	at  checkpoint.Number
 }
 
+type backupSummary struct {
+	Checkpoint     checkpoint.Number
+	BeforeRecovery bool `json:"before_recovery"`
+}
+
+func (j *job) backupSummary() (s backupSummary) {
+	_ = json.NewDecoder(strings.NewReader(j.Out[max(0, strings.Index(j.Out, "{")):])).Decode(&s)
+	return s
+}
+
 // backUp copies any node. What the command calls whole must pass the check, and its checkpoint goes into the record.
 func (l *load) backUp() *backup {
 	c := l.c
@@ -101,11 +112,7 @@ func (l *load) backUp() *backup {
 	text, _ := os.ReadFile(filepath.Join(to, "checkpoint"))
 	add(l.record, &l.Notes, &note{"a backup of " + n.name, now(), string(text)})
 	checked := l.job("backup check", n.name, time.Minute, "backup", "check", "--json", "--signer", c.trustees[4].Public().String(), to)
-	var summary struct {
-		Checkpoint     checkpoint.Number
-		BeforeRecovery bool `json:"before_recovery"` // a recovery may have ended between the two commands
-	}
-	_ = json.NewDecoder(strings.NewReader(checked.Out[max(0, strings.Index(checked.Out, "{")):])).Decode(&summary)
+	summary := checked.backupSummary() // A recovery may have ended between the two commands. checkStaff demands that there was one.
 	if checked.Status == 1 || made.Status == 0 && checked.Status != 0 && (checked.Status != 4 || !summary.BeforeRecovery) {
 		l.found("O7 O8", "backup-fails-its-check", "%s of %s: %d %s, and then %d %s", to, from, made.Status, tail(made.Out, 400), checked.Status, tail(checked.Out, 500))
 		return nil
@@ -335,6 +342,11 @@ func (c *checker) checkStaff() {
 	for _, j := range c.Jobs {
 		if j.Status != 0 && (strings.Contains(j.Out, "panic:") || strings.Contains(j.Out, "fatal error:")) {
 			c.violate("O24", "tool-crashed", "%s at %s: %.600s", j.Kind, clock(j.End), j.Out)
+		}
+		if s := j.backupSummary(); j.Kind == "backup check" && s.BeforeRecovery && !slices.ContainsFunc(c.chain.Epochs(), func(e *trust.Epoch) bool {
+			return e.Record.Kind == trust.Recovery && e.Number > s.Checkpoint.Epoch
+		}) {
+			c.violate("O7 O8", "backup-falsely-old", "no recovery follows %s: %s", s.Checkpoint, tail(j.Out, 500))
 		}
 		if j.Kind == "monitor" && j.Status >= 0 && !c.robbedAt(j.Start, j.End) {
 			kind := "monitor-exits"
