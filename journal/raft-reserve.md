@@ -17,8 +17,11 @@ and [deleted a saved change](bugs/redo-full-followers-delete-a-saved-change.md).
 
 ## The design
 
-`raft/wal.reserve` is an empty file to which `fallocate` gives as much room as the log has, and 64 KiB more. The log grows only after its reserve has. A rewrite goes
-into the reserve, which is then renamed, and the old log's room makes the next reserve. So the format and the atomic rename stay as they were.
+`raft/wal.reserve` is a file with no data, to which `fallocate` gives as much room as the log has, and 64 KiB more. The log grows only after its reserve has. A rewrite goes
+into the reserve, and the two files then swap names in one step. The old log is zeroed with its room kept, and is the next reserve. So the format stays as it was, and a rewrite is still atomic.
+
+The first version renamed the reserve, and took the old log's freed room again. But whoever filled the disk is still writing, and a full replica rewrites at each attempt to rejoin, every 2 s.
+On ext4, beside a writer that kept trying, the room was lost at the first rewrite in 3 runs of 3, and a real replica kept erased data. With the swap, 200 rewrites of 200 succeeded in each of 3 runs.
 
 A fixed reserve was the first thought. The log has no fixed bound while it cannot be compacted, so the reserve follows its size.
 
@@ -32,5 +35,6 @@ Gone are the deletion, the minute's wait after it, the peers' claims to be stuck
 ## What it costs
 
 The log takes twice its room all the time, and no longer only during a rewrite. A growing log makes one `fallocate` for each 64 KiB, with no sync.
+On a busy machine that added 6 to 11 µs to the mean append of 2 kB, and 0.16 to 0.27 ms to one of 100 kB. The median append with its sync took about 1 ms.
 
-ZFS, and systems other than Linux, set no room aside. Another writer can also take the freed room in the instant before the next reserve is made. A full replica then keeps erased data in its log until it gets room, and logs that its disk is full.
+ZFS, and systems other than Linux, set no room aside. A file system that cannot swap names or zero in place, such as tmpfs, frees the room for an instant. A full replica then keeps erased data in its log until it gets room, and logs that its disk is full.

@@ -464,7 +464,7 @@ func (c *cluster) damage(n *node) string {
 	n.disk.Add(1)
 	var files []string
 	_ = filepath.Walk(c.data(n), func(path string, info os.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		if err == nil && info.Mode().IsRegular() && info.Size() > 0 && filepath.Ext(path) != ".reserve" {
 			files = append(files, path)
 		}
 		return nil

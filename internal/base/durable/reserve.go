@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 )
 
@@ -11,7 +12,7 @@ import (
 const reserveStep = 64 << 10
 
 // A Reserve keeps room on the disk for a file's next version, so that the file can be replaced when
-// the disk is full. The room belongs to an empty file beside it, whose name ends in ".reserve".
+// the disk is full. The room belongs to a file beside it, which has only zeros, and whose name ends in ".reserve".
 // A file system that cannot set room aside, such as ZFS, keeps none. It is not for concurrent use.
 type Reserve struct {
 	path string
@@ -22,20 +23,7 @@ type Reserve struct {
 // OpenReserve takes up the room that was last kept for path.
 func OpenReserve(path string, perm fs.FileMode) (*Reserve, error) {
 	r := &Reserve{path: path, perm: perm}
-	info := stat(r.name())
-	if info == nil {
-		return r, nil
-	}
-	held := info.Sys().(*syscall.Stat_t).Blocks * 512 / reserveStep * reserveStep
-	if info.Size() == 0 {
-		r.kept = held
-		return r, nil
-	}
-	// A Replace was cut short, and what it wrote must not outlive the file that it was copied from.
-	if err := os.Remove(r.name()); err != nil {
-		return nil, err
-	}
-	return r, r.Keep(held)
+	return r, r.clear() // A Replace may have been cut short.
 }
 
 func (r *Reserve) name() string { return r.path + ".reserve" }
@@ -56,19 +44,53 @@ func (r *Reserve) Keep(size int64) error {
 	return err
 }
 
-// Replace is WriteFile into the reserve's room, which it uses up. The room of the old version is then free for Keep.
-// After an error, open the reserve again.
+// Replace is WriteFile into the reserve's room. The old version then becomes the reserve.
+// Its room is not freed and taken again, since whoever filled the disk would take it first.
 func (r *Reserve) Replace(data []byte) error {
 	f, err := os.OpenFile(r.name(), os.O_WRONLY|os.O_CREATE, r.perm)
 	if err != nil {
 		return err
 	}
-	r.kept = 0
 	if _, err = f.Write(data); err == nil {
 		err = f.Truncate(int64(len(data))) // frees the rest of the room
 	}
-	if err != nil {
-		return errors.Join(err, f.Close())
+	if err == nil {
+		Sync(f)
 	}
-	return (&File{File: f, path: r.path}).Commit()
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = swap(r.name(), r.path)
+	}
+	return errors.Join(err, r.clear())
+}
+
+// clear takes the data out of the reserve, where it must not outlive the file's, and counts the room.
+func (r *Reserve) clear() error {
+	r.kept = 0
+	// Until the names are on the disk, a loss of power could make this the file again.
+	if err := SyncDir(filepath.Dir(r.path)); err != nil {
+		return err
+	}
+	if info := stat(r.name()); info != nil && info.Sys().(*syscall.Stat_t).Nlink > 1 { // Other hard links keep their content.
+		return Remove(r.name())
+	}
+	f, err := os.OpenFile(r.name(), os.O_WRONLY|os.O_CREATE, r.perm)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	held := info.Sys().(*syscall.Stat_t).Blocks * 512
+	if info.Size() > 0 && !zeroInPlace(f, info.Size()) {
+		if err := f.Truncate(0); err != nil {
+			return err
+		}
+		if setAside(f, 0, held) != nil {
+			held = 0 // The next Keep says why.
+		}
+	}
+	r.kept = held
+	return nil
 }

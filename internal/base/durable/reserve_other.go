@@ -5,3 +5,7 @@ package durable
 import "os"
 
 func setAside(*os.File, int64, int64) error { return nil }
+
+func zeroInPlace(*os.File, int64) bool { return false }
+
+func swap(next, path string) error { return os.Rename(next, path) }

@@ -45,7 +45,74 @@ func TestAReplacementThatWasCutShortLeavesNoData(t *testing.T) {
 	if _, err := durable.OpenReserve(path, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if left, _ := os.ReadFile(path + ".reserve"); len(left) > 0 {
-		t.Errorf("the reserve keeps %q", left)
+	wantNoData(t, path+".reserve")
+}
+
+// On a full disk, whoever filled it takes all room that is freed.
+func TestAReplacementKeepsTheOldVersionsRoomAndNotItsData(t *testing.T) {
+	dir := t.TempDir()
+	testenv.MountSmallDisk(t, dir, "4m")
+	const size = 500_000 // not a whole number of the reserve's steps
+	path := filepath.Join(dir, "file")
+	if err := os.WriteFile(path, bytes.Repeat([]byte{'a'}, size), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for i, letter := range []byte("bcd") {
+		r, err := durable.OpenReserve(path, 0o600)
+		if err != nil {
+			t.Fatal(err)
+		}
+		want := bytes.Repeat([]byte{letter}, size)
+		if err := errors.Join(r.Keep(size), r.Replace(want)); err != nil {
+			t.Fatalf("version %d: %v", i, err)
+		}
+		if got, err := os.ReadFile(path); !bytes.Equal(got, want) {
+			t.Fatalf("version %d has %d other bytes: %v", i, len(got), err)
+		}
+		wantNoData(t, path+".reserve")
+		if err := os.WriteFile(filepath.Join(dir, string(letter)), make([]byte, 4<<20), 0o600); !durable.IsFull(err) {
+			t.Fatalf("the disk did not fill: %v", err)
+		}
+	}
+}
+
+// A tmpfs clears a reserve in another way than a disk does.
+func TestAShorterVersionHasNothingOfALongerOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	r, err := durable.OpenReserve(path, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, size := range []int{100_000, 70_000, 10, 200_000, 0} {
+		want := bytes.Repeat([]byte{'a' + byte(i)}, size)
+		if err := r.Replace(want); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := os.ReadFile(path); err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("version %d has %d other bytes: %v", i, len(got), err)
+		}
+		wantNoData(t, path+".reserve")
+	}
+}
+
+func TestAReplacementLeavesAHardLinkedCopyAsItWas(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	r, err := durable.OpenReserve(path, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(r.Replace([]byte("first")), os.Link(path, path+".copy"), r.Replace([]byte("later")), r.Replace([]byte("final"))); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := os.ReadFile(path + ".copy"); string(got) != "first" {
+		t.Errorf("the copy has %q: %v", got, err)
+	}
+}
+
+func wantNoData(t *testing.T, path string) {
+	t.Helper()
+	content, _ := os.ReadFile(path)
+	if left := bytes.Trim(content, "\x00"); len(left) > 0 {
+		t.Errorf("the reserve keeps %.40q", left)
 	}
 }

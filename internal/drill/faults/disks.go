@@ -168,7 +168,7 @@ func flippedBit(random *rand.Rand, dir, _ string) (string, error) {
 	})
 }
 
-// filesByAge lists the files that are not empty, the newest first.
+// filesByAge lists the files that have data, the newest first. A reserve has only zeros.
 func filesByAge(dir string) (paths []string, _ error) {
 	written := map[string]time.Time{}
 	err := fs.WalkDir(os.DirFS(dir), ".", func(path string, d fs.DirEntry, err error) error {
@@ -176,7 +176,7 @@ func filesByAge(dir string) (paths []string, _ error) {
 			return err
 		}
 		info, err := d.Info()
-		if err == nil && info.Size() > 0 {
+		if err == nil && info.Size() > 0 && filepath.Ext(path) != ".reserve" {
 			paths = append(paths, path)
 			written[path] = info.ModTime()
 		}

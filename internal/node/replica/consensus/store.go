@@ -194,10 +194,6 @@ func (s *store) rewrite() error {
 	data := whole.encode(s.cluster, max(s.hard.GetTerm(), s.startTerm, whole.last().Term)) // There is no hard state before begin.
 	s.close()
 	s.size = int64(len(data))
-	// The slack is not demanded here, or a log that had used some of it could not be rewritten.
-	if err := s.reserve.Keep(s.size); err != nil {
-		return err
-	}
 	if err := s.reserve.Replace(data); err != nil {
 		return err
 	}
