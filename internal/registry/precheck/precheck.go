@@ -31,6 +31,8 @@ func Objection(c *client.Client, change *client.Change, loss client.Loss) error 
 	switch {
 	case loss.Rebinding != "":
 		return fmt.Errorf("%s: leave it out, or have the trustees sign \"contact add\" or \"contact replace\"", loss.Rebinding)
+	case loss.Overwrite != "" && keepsRoles(change.Op): // --replace at its submission would seem to take them away
+		return fmt.Errorf("%s: use \"contact grant\", or run \"contact add\" again and add --replace", loss.Overwrite)
 	case loss.Overwrite != "" && !change.MayReplace() && change.Op.Code().AddsContact():
 		return fmt.Errorf("%s: use \"contact grant\" or \"contact details\", or add --replace", loss.Overwrite)
 	case loss.Overwrite != "" && !change.MayReplace():
@@ -58,6 +60,11 @@ func Objection(c *client.Client, change *client.Change, loss client.Loss) error 
 		return fmt.Errorf("%s: %s", loss.DescribeUnseen(), advice)
 	}
 	return nil
+}
+
+func keepsRoles(op entry.Op) bool {
+	put, ok := op.(*entry.AddContact)
+	return ok && put.NamedRoles() != entry.AllRoles
 }
 
 // StillWanted repeats the drafter's checks, since a draft can travel for days. It returns each
