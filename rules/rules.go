@@ -23,9 +23,9 @@ import (
 )
 
 // Version is the newest version of the rules. Version 2 changed only how a skipped
-// change is explained. Versions 3 to 7 changed validity, which therefore follows
+// change is explained. Versions 3 to 8 changed validity, which therefore follows
 // the version in the state's Meta.
-const Version = 7
+const Version = 8
 
 // PutVersion is the first version of the rules with put-contact, and so with keys that are limited to a range.
 const PutVersion = 8

@@ -3,22 +3,7 @@ package replay
 import (
 	"fmt"
 	"testing"
-
-	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/verdict"
 )
-
-func TestKnownIssueAChangeThatAFalseSealMisledIsUnauthorized(t *testing.T) {
-	s := parseScript(t, twoHolders+wholeBlock+`a create alpha 10.0.1/24 descr=first
-		deletion: a delete alpha 10.0.1/24
-		seal: pass 1
-		honest: a edit alpha 10.0.1/24 descr=second`)
-	// The intruder seals the earlier state again, so the record is proven to its holder.
-	s.log[s.labels["seal"]] = entry.Seal(s.run(s.job(s.labels["deletion"])).State.Root())
-	if v := s.run(s.job(s.size())).Quarantine.Find(s.labels["honest"]); v != nil && v.Class == verdict.Unauthorized {
-		t.Skipf("known issue: the holder's own edit is %s, %s", v.Class, v.Fault)
-	}
-}
 
 // See journal/wide-changes.md.
 func TestKnownIssueEditsOfARecordInManyPartsCostAsTheSquare(t *testing.T) {

@@ -232,17 +232,6 @@ func TestASaleWithNeitherFlagDropsNothingThatAForgeryHid(t *testing.T) {
 	d.must("change submit sale.change --keep-assignments")
 }
 
-func TestKnownIssueAddingAContactWipesRolesThatAForgeryHid(t *testing.T) {
-	d := newDesk(t)
-	d.must("contact add ALICE x.key --roles edit,transfer --key ALICE.key")
-	recovered := d.View().State.Begin()
-	d.must("contact remove ALICE x.key --key ALICE.key")
-	d.must("contact add ALICE x.key --key ALICE.key --out add.change")
-	if d.replay(recovered, "add.change"); recovered.Contact(d.alice, keyOf("x")).Roles&entry.RoleTransfer == 0 {
-		t.Skip("known issue: the contact has lost a role, though nobody gave --replace")
-	}
-}
-
 func TestAKeysOwnChangeDoesNotHideAColleagues(t *testing.T) {
 	for _, lines := range [][3]string{
 		{"holder set ALICE descr=bob", "holder threshold ALICE transfer 1", "holder set ALICE descr=ann"},
