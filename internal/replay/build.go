@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"cmp"
 	"runtime"
 	"sync"
 
@@ -11,14 +10,6 @@ import (
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/state"
 )
-
-// heapRoom is what a run keeps the live heap within. The rest is for building a state, and for the collector.
-func (r *run) heapRoom() int64 { return cmp.Or(r.room, allowedHeap()) }
-
-func allowedHeap() int64 { return int64(memory.Allowed() / 8 * 5) }
-
-// storageRoom is small, since a replay under a ruling has several states at once.
-func storageRoom(heapRoom int64) int64 { return min(heapRoom/32, 192<<20) }
 
 func (r *run) newStorage() *spill.Bytes { return spill.NewBytes(r.Scratch, storageRoom(r.heapRoom())) }
 

@@ -110,5 +110,5 @@ func (r *run) shardsNeeded() int {
 	if r.From != nil { // the scan checks few signatures
 		coresEach = 2
 	}
-	return cmp.Or(r.Shards, min(most, (r.Workers+coresEach-1)/coresEach))
+	return cmp.Or(r.Shards, min(most, r.mostShards(), (r.Workers+coresEach-1)/coresEach))
 }

@@ -46,9 +46,9 @@ type Machine struct {
 	Shards int
 
 	// Tests set these to reach the paths of huge logs. Unless 0, pieceBytes replaces
-	// usualPiece, room what heapRoom gives, and chunkWork what costlyChunk gives.
-	pieceBytes      int
-	room, chunkWork int64
+	// usualPiece, memory what allowed gives, room what heapRoom gives, and chunkWork what costlyChunk gives.
+	pieceBytes              int
+	memory, room, chunkWork int64
 }
 
 // EndingAt returns the first size entries, without the epochs that begin later.

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/roots"
 	"meridian.example/cadastre/internal/replay/stage"
@@ -41,6 +40,7 @@ type pendingChunk struct {
 type chunkQueue struct {
 	plan   *stage.Plan
 	budget int
+	large  largeRoom
 	// least is how many of the oldest entries are admitted whatever they take.
 	least uint64
 	// inspect sees each chunk, or its last piece, and the documents of all of it, on its scanner's goroutine.
@@ -60,6 +60,8 @@ type chunkQueue struct {
 	used int
 	// excess is the part of that by which chunks pass largeChunk.
 	excess int
+	// importing says that the chunks are taken to be large before any is seen, until one with a change has passed.
+	importing bool
 	// Entries before ordered have gone on to the holdings, and those before done have passed every stage.
 	ordered, done uint64
 	// Entries before replaced are in stand-ins, or done.
@@ -74,20 +76,14 @@ type chunkQueue struct {
 const usualChunk = 6 << 20
 
 // The budget goes by the cores, and a chunk is admitted before its size is known. So what an
-// intruder's chunks take beyond largeChunk has an allowance of its own, which goes by the
-// memory. The oldest few may pass it, so that the stages still overlap.
-const (
-	largeChunk = 2 * usualChunk
-	fewOldest  = 3
-)
-
-func mostExcess() int { return int(min(max(memory.Allowed()/24, 128<<20), 1<<30)) }
+// import's or an intruder's chunks take beyond largeChunk has an allowance of its own, which goes by the memory.
+const largeChunk = 2 * usualChunk
 
 func excessOf(size int) int { return max(0, size-largeChunk) }
 
 // newChunkQueue returns a chunkQueue from the entry at start, which lasts until stop is called.
 func newChunkQueue(plan *stage.Plan, start uint64, budget int, inspect func(*stage.Chunk, []Document)) *chunkQueue {
-	q := &chunkQueue{plan: plan, budget: budget, least: 1, inspect: inspect, ordered: start, done: start, taken: map[uint64]*pendingChunk{}, scanned: map[uint64]*pendingChunk{}}
+	q := &chunkQueue{plan: plan, budget: budget, large: Machine{}.largeRoom(), least: 1, inspect: inspect, ordered: start, done: start, taken: map[uint64]*pendingChunk{}, scanned: map[uint64]*pendingChunk{}}
 	q.changed = sync.NewCond(&q.mu)
 	return q
 }
@@ -125,7 +121,7 @@ func (q *chunkQueue) hasRoom(first uint64) bool {
 func (q *chunkQueue) HasRoom(first uint64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if !q.hasRoom(first) || q.excess > mostExcess()/2 {
+	if !q.hasRoom(first) || q.excess > q.large.mostExcess/2 {
 		return false
 	}
 	q.reserve(first)
@@ -179,17 +175,17 @@ func (q *chunkQueue) AwaitRoom(c *stage.Chunk, oldest uint64, size int) bool {
 	p := q.taken[c.First]
 	ok := q.await(func() bool {
 		more := excessOf(size) - excessOf(p.charged)
-		return more <= 0 || q.excess+more <= mostExcess() || oldest < q.done+fewOldest*ChunkSize
+		return more <= 0 || q.excess+more <= q.large.mostExcess || oldest < q.done+q.large.oldest*ChunkSize
 	})
 	q.charge(p, max(size, usualChunk))
 	return ok
 }
 
-// hasLarge reports whether large chunks take much of their allowance.
+// hasLarge reports whether large chunks take much of their allowance, or are about to.
 func (q *chunkQueue) hasLarge() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.excess > mostExcess()/4
+	return q.importing || q.excess > q.large.mostExcess/4
 }
 
 // Filled implements scan.Sink.
@@ -310,7 +306,7 @@ func (q *chunkQueue) finish(p *pendingChunk) {
 // release takes back the oldest chunk.
 func (q *chunkQueue) release(p *pendingChunk) {
 	q.update(func() {
-		q.done = p.End
+		q.done, q.importing = p.End, q.importing && p.Changes == 0
 		q.takeBack(p)
 	})
 }

@@ -29,7 +29,7 @@ const (
 type scanLimits struct{ scanners, longest int }
 
 func (r *run) scanLimits() scanLimits {
-	allowed := int(min(memory.Allowed(), 1<<40))
+	allowed := int(r.allowed())
 	scanners := max(1, min(r.Workers, allowed/2/scannerMemory))
 	fitting := min(allowed/12, mostInFlight) / usualChunk * 2 / 3 / scanners
 	return scanLimits{scanners, max(1, min(segment.Chunks, max(usualSpan, fewChunks/scanners), fitting))}
@@ -60,7 +60,8 @@ func (p *pipeline) play(ctx context.Context) error {
 func (p *pipeline) whileScanning(ctx context.Context, end uint64, plays func(context.Context) error) error {
 	limits := p.scanLimits()
 	q := newChunkQueue(p.plan, p.counted, limits.inFlight()*usualChunk, p.reportDocuments)
-	q.pieceBytes = p.pieceBytes
+	q.pieceBytes, q.large = p.pieceBytes, p.largeRoom()
+	q.importing = q.large.isTight() && p.counted == 0 && !p.Epochs[0].Import.IsZero()
 	q.secondPlan, q.secondFrom = p.secondPlan, forkSize(p.Pending.Reach())
 	p.scanned = q
 	if limits.memoryOfMany() > 0 && end-p.counted >= 1<<20 {

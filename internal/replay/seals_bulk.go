@@ -99,9 +99,7 @@ func (r *run) loadSealing(base *Result, stretches []rules.Stretch) (*pipeline, e
 	if len(stretches) == 0 {
 		return r.loadResult(base), nil
 	}
-	// The stages after the scan now have half of the work, and a scanner gives way for each shard.
-	const mostShards = 18
-	plan := r.newPlan(cmp.Or(r.Shards, max(r.shardsNeeded(), min(mostShards, r.Workers*9/16))))
+	plan := r.newPlan(r.shardsForSeals())
 	check := r.planSealCheck(plan, base.Size, stretches)
 	if err := check.load(base.State); err != nil {
 		return nil, err
@@ -109,6 +107,12 @@ func (r *run) loadSealing(base *Result, stretches []rules.Stretch) (*pipeline, e
 	p := r.loadTables(base, plan)
 	p.sealCheck = check
 	return p, nil
+}
+
+// shardsForSeals is more than shardsNeeded: the stages after the scan have half of the work, and a scanner gives way for each shard.
+func (r *run) shardsForSeals() int {
+	const most = 18
+	return cmp.Or(r.Shards, max(r.shardsNeeded(), min(most, r.mostShards(), r.Workers*9/16)))
 }
 
 // planSealCheck has the stages of a plan that begins at index start give their writes, and returns the check that takes them.
@@ -121,9 +125,7 @@ func (r *run) planSealCheck(plan *stage.Plan, start uint64, stretches []rules.St
 	limit := plan.SealLimit()
 	plan.Seals, limit.Work, limit.EffectBytes = true, r.costlyChunk(), int(min(mostEffectBytes, r.heapRoom()))
 	limit.Lower(forkSize(stretches[len(stretches)-1].End+ChunkSize-1) + 1)
-	// A follower's own state may take most of the room.
-	treeRoom := max(r.heapRoom()-int64(memory.Live()), r.heapRoom()/8) * 3 / 8
-	return newSealCheck(roots.New(r.Workers, treeRoom, r.Scratch), start, stretches)
+	return newSealCheck(roots.New(r.Workers, r.treeRoom(int64(memory.Live())), r.Scratch), r.windowWrites(), start, stretches)
 }
 
 // withSealed waits for any check of seals on the way, and adds its outcome to that of the replay.

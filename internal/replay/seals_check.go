@@ -17,6 +17,8 @@ type sealCheck struct {
 	// tree is nil once the check has ended.
 	tree   *roots.Tree
 	window *roots.Window
+	// windowWrites is how many writes fill a window.
+	windowWrites int
 	// seals has the one that ends each of the window's batches, but for the last.
 	seals []stage.Seal
 	// taken is the end of the chunks that it has.
@@ -29,8 +31,8 @@ type sealCheck struct {
 }
 
 // newSealCheck returns one for the seals in some ascending stretches, which is given the chunks from index start on.
-func newSealCheck(tree *roots.Tree, start uint64, stretches []rules.Stretch) *sealCheck {
-	c := &sealCheck{tree: tree, window: new(roots.Window), taken: start}
+func newSealCheck(tree *roots.Tree, windowWrites int, start uint64, stretches []rules.Stretch) *sealCheck {
+	c := &sealCheck{tree: tree, window: new(roots.Window), windowWrites: windowWrites, taken: start}
 	for _, s := range stretches {
 		c.checked = append(c.checked, CheckedSeals{Stretch: s})
 	}
@@ -82,7 +84,7 @@ func (c *sealCheck) take(end uint64, seals []stage.Seal, writes ...*roots.Writes
 		c.window.Add(some, len(c.seals))
 	}
 	const mostSeals = 1 << 19
-	if c.taken, c.seals = end, append(c.seals, seals...); c.window.IsFull() || len(c.seals) >= mostSeals {
+	if c.taken, c.seals = end, append(c.seals, seals...); c.window.IsFull(c.windowWrites) || len(c.seals) >= mostSeals {
 		return c.apply()
 	}
 	return nil

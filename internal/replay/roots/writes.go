@@ -112,8 +112,8 @@ func (w *Window) Add(writes *Writes, first int) {
 	w.lists, w.count = append(w.lists, windowList{writes, uint32(first)}), w.count+writes.Len()
 }
 
-// IsFull reports whether it is time to apply the window. In a longer one, each write would cost hardly less.
-func (w *Window) IsFull() bool { return w.count >= 1<<19 || len(w.lists) >= 1<<10 }
+// IsFull reports whether it is time to apply the window, which is meant for so many writes.
+func (w *Window) IsFull(writes int) bool { return w.count >= writes || len(w.lists) >= 1<<10 }
 
 var spareGroups = sync.Pool{New: func() any { return new(group) }}
 
