@@ -1,20 +1,11 @@
-# An audit takes more memory than its limit (open)
+# An audit took more memory than its limit, and said nothing
 
 **Found by** a model acting as tester of the suspected bugs (row Q72).
 
-**How it showed.** An audit of 500,000 imported records under `GOMEMLIMIT=300MiB` took 409 to 459 MiB.
+**How it showed.** An audit of 500,000 imported records under `GOMEMLIMIT=300MiB` took 409 to 459 MiB. On 32 cores it took 688 under 512.
 
-**Cause.** One heap profile at the peak, of 475 MB:
+**Cause.** Shards and the builders of a state went by the cores alone, and the room for large chunks and for the check of seals had fixed sizes. Nothing noticed when the rest did not fit.
 
-| MB | What |
-|---|---|
-| 64 | Chunks of the import, as read |
-| 80 | The same, sorted for the shards |
-| About 150 | Their writes and hashes, for the check of seals |
-| About 135 | The shards' records and indexes |
+**Fix.** All those go by the allowed memory. An audit refuses to start below a floor, and stops if it outgrows a limit. See [the design](../memory-limit.md).
 
-A chunk is the unit of proving and replaying, and the queue always admits the oldest, whatever it takes. An import's chunk is many times the usual size, so much of the peak is one chunk's work, which no limit shrinks.
-
-**No fix was built.** The replay can take a chunk in pieces, but does so only from 128 MiB on, and not on the path that reads stored chunks. Both sizes would have to go by the allowed memory.
-
-**Test.** `TestKnownIssueACostHasNoBound`.
+**Tests.** `TestMoreCoresTakeNoMoreOfASmallMemory`, `TestAnAuditThatCannotFitIsRefusedBeforeItReads`, `TestAnAuditThatOutgrowsItsLimitStopsAndSaysSo`, `TestAMachineWithTooLittleMemoryFencesNothing`, and `BenchmarkPeakMemoryOfAnAudit`.

@@ -36,7 +36,7 @@ var expected sync.Once
 func Allowed() uint64 { return allowedAtStart() }
 
 // It is read once, so that it does not take the limit that Confine sets for the user's.
-var allowedAtStart = sync.OnceValue(func() uint64 { return min(allowed(), uint64(debug.SetMemoryLimit(-1))) })
+var allowedAtStart = sync.OnceValue(func() uint64 { return min(ofMachine(), ofGroup(), uint64(debug.SetMemoryLimit(-1))) })
 
 // Confine has the collector work harder as the process nears what is Allowed. If
 // memory runs out all the same, or the program panics, it ends by SIGABRT and not

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -10,16 +11,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func allowed() uint64 {
+func ofMachine() uint64 {
 	var system unix.Sysinfo_t
-	_ = unix.Sysinfo(&system)                              // fails only on a bad pointer
-	least := uint64(system.Totalram) * uint64(system.Unit) //nolint:unconvert // narrower on some systems
-	// That of a container or a systemd unit. Outside those there is none to be read.
-	if limit, err := memlimit.FromCgroup(); err == nil {
-		least = min(least, limit)
-	}
+	_ = unix.Sysinfo(&system)                            // fails only on a bad pointer
+	ram := uint64(system.Totalram) * uint64(system.Unit) //nolint:unconvert // narrower on some systems
 	// The runtime reserves over a gigabyte of addresses that it never uses.
-	return min(least, addressLimit()/2)
+	return min(ram, addressLimit()/2)
+}
+
+// ofGroup is the limit of a container or a systemd unit. Outside those there is none to be read.
+func ofGroup() uint64 {
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		return limit
+	}
+	return math.MaxUint64
 }
 
 func addressLimit() uint64 {

@@ -2,8 +2,12 @@
 
 package memory
 
-// allowed is a modest guess.
-func allowed() uint64 { return 8 << 30 }
+import "math"
+
+// ofMachine is a modest guess.
+func ofMachine() uint64 { return 8 << 30 }
+
+func ofGroup() uint64 { return math.MaxUint64 }
 
 func confine() {}
 

@@ -1,6 +1,7 @@
 package trustee
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,13 +24,13 @@ func followUntilFile(ctx context.Context, standby *recheck.Standby, path string)
 		return nil
 	}
 	waiting, arrived := context.WithCancel(ctx)
+	defer arrived()
 	log := standby.Auditor.Log
 	go func() {
 		defer arrived()
 		awaitStatement(ctx, path, current, log)
 	}()
-	standby.Follow(ctx, waiting)
-	return ctx.Err()
+	return cmp.Or(standby.Follow(ctx, waiting), ctx.Err())
 }
 
 // checkArrived says why path is not what a trustee waits for who began in the current epoch.

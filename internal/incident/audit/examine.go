@@ -32,16 +32,24 @@ func (a *Auditor) Examine(ctx context.Context, s *settle.Standing, drafted *trus
 
 // examineWidely tries again with more sources if some entries are in none. Only an audit
 // keeps waypoints and notes: a recovery waits for nothing that it does not need.
-func (a *Auditor) examineWidely(ctx context.Context, s *settle.Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
-	r, err := a.examine(ctx, s, drafted, keepWaypoints)
+func (a *Auditor) examineWidely(ctx context.Context, s *settle.Standing, drafted *trust.Record, keepWaypoints bool) (r *Result, err error) {
+	examine := func() error {
+		return a.withinMemory(ctx, s.Head.Tree.Size(), func(ctx context.Context) (err error) {
+			r, err = a.examine(ctx, s, drafted, keepWaypoints)
+			return err
+		})
+	}
+	if err = examine(); errors.Is(err, ErrMemory) {
+		return nil, err
+	}
 	_, refused := errors.AsType[*findings.Refusal](err)
 	// What seems lost may be in a source that was only slow.
 	if (refused || errors.Is(err, errOtherHoles) || err == nil && len(r.Holes) > 0) && a.Search().AwaitSlowSources(ctx, s) {
-		r, err = a.examine(ctx, s, drafted, keepWaypoints)
+		err = examine()
 	}
 	if errors.Is(err, errOtherHoles) {
 		a.From, a.Progress = nil, func() (*saved.Progress, error) { return nil, errOtherHoles }
-		r, err = a.examine(ctx, s, drafted, keepWaypoints)
+		err = examine()
 	}
 	return r, s.Copies.MissingOrUnread(err)
 }

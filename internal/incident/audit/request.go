@@ -34,6 +34,8 @@ type Setup struct {
 	// Workers is as in replay.Machine. Pool, if set, lends other machines' cores.
 	Workers int
 	Pool    *worker.Pool
+	// Memory, unless 0, replaces the limit in bytes at which an audit refuses or stops.
+	Memory uint64
 	// Allowance, unless nil, replaces that of a replay without the ruling.
 	Allowance *replay.Cost
 }

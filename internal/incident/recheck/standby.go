@@ -2,6 +2,7 @@ package recheck
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -36,7 +37,8 @@ type Standby struct {
 }
 
 // Follow audits the registry and follows it, until ctx or waiting ends. The end of waiting lets a replay finish, since Decide would only repeat it.
-func (s *Standby) Follow(ctx, waiting context.Context) {
+// It fails only for want of memory, which no later turn would have either.
+func (s *Standby) Follow(ctx, waiting context.Context) error {
 	s.saving.SetLimit(1)
 	var draft ruling.Draft
 	for again := waiting.Err() == nil; again; again = s.pause(waiting, draft) {
@@ -45,6 +47,9 @@ func (s *Standby) Follow(ctx, waiting context.Context) {
 		err := unread
 		if err == nil {
 			err = s.turn(ctx, waiting, draft)
+		}
+		if errors.Is(err, audit.ErrMemory) {
+			return err
 		}
 		if err == nil || waiting.Err() != nil {
 			s.trouble = ""
@@ -59,6 +64,7 @@ func (s *Standby) Follow(ctx, waiting context.Context) {
 			_ = s.turn(ctx, waiting, before) // the warning stands
 		}
 	}
+	return nil
 }
 
 // pause waits until the next turn is due, or the draft is another than the last turn's. It reports whether waiting goes on.

@@ -100,8 +100,8 @@ func (t *trial) tryRuling(ctx context.Context) error {
 	return err
 }
 
-// getReady reads the log, and gives the waiting replicas its state, before a signed fence is first sent. Only the ruling
-// can refuse here: whatever else goes wrong is a reason to stop writes, and the fence's answers decide on it.
+// getReady reads the log, and gives the waiting replicas its state, before a signed fence is first sent. Only the ruling, or a machine
+// too small to draft the record, can refuse here: whatever else goes wrong is a reason to stop writes, and the fence's answers decide on it.
 func (t *trial) getReady(ctx context.Context) error {
 	if t.options.FenceAnyway || t.view.fencedHere != 0 {
 		return nil
@@ -117,6 +117,9 @@ func (t *trial) getReady(ctx context.Context) error {
 	}
 	if refusal, _ := errors.AsType[*findings.Refusal](err); refusal.IsOfRuling() || errors.Is(err, errNewKeys) {
 		return err
+	}
+	if errors.Is(err, audit.ErrMemory) {
+		return fmt.Errorf("nothing was fenced: %w. %s", err, orFenceAnyway)
 	}
 	if err != nil && ctx.Err() == nil {
 		t.log.Printf("the log could not be read before the fence: %v", err)
