@@ -6,18 +6,49 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
 // A Repeat is what it takes to make an undone change again. Whether that can stand, or is still wanted, is not judged.
 type Repeat struct {
+	// Index is the original's.
+	Index uint64
 	// Ops has the operation, without documents or an expiry. A transfer has one for each range at which it fell.
 	Ops []entry.Op
 	// Set is in place of Ops for a change to an AS set, whose pages are drafted with it.
 	Set *SetRepeat
 	// Clock is the Seq of the original's stamp, which dates a transfer. It is 0 if the original was a draft of Redraft.
 	Clock uint64
+
+	// earlier are the notice's undone changes before the original.
+	earlier []Undone
+	pages   inforce.Pages
+}
+
+// FollowsValue reports whether an undone change before the original gave a record's field this value.
+func (r *Repeat) FollowsValue(record entry.Name, field, value string) bool {
+	return slices.ContainsFunc(r.earlier, func(u Undone) bool {
+		op, isRecord := u.Change.Op.(*entry.RecordOp)
+		return isRecord && op.Name == record && op.Fields.Map()[field] == value
+	})
+}
+
+// EarlierMembers returns those that the undone changes before the original gave to the AS set of Set.
+func (r *Repeat) EarlierMembers() map[string]bool {
+	given := map[string]bool{}
+	for _, u := range r.earlier {
+		for _, edit := range inforce.SetEditsIn(u.Change.Op) {
+			if edit.Name == r.Set.Name && edit.Action != rules.SetRemove {
+				members, _ := edit.Members(r.pages) // a member on a missing page only counts as a later one
+				for _, member := range members {
+					given[member] = true
+				}
+			}
+		}
+	}
+	return given
 }
 
 // A SetRepeat is a change to an AS set.
@@ -38,6 +69,7 @@ func (n *Notice) Again(index uint64) (*Repeat, error) {
 	if r == nil {
 		return nil, fmt.Errorf("entry %d %s: if you want it all the same, make it afresh with its own command", index, whyNot)
 	}
+	r.Index, r.earlier, r.pages = index, n.Undone[:at], n.pages
 	return r, nil
 }
 

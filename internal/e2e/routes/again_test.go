@@ -117,6 +117,18 @@ func TestChangeAgainRestoresARouteThatFellInPart(t *testing.T) {
 	s.Expect(s.run("export --format vrp"), "64777", "64778")
 }
 
+func TestRepeatedRoutesAndDelegationsDoNotRefuseEachOther(t *testing.T) {
+	s := newScene(t)
+	s.run("pool add 10.77.0.0/24 --key", s.Keys.Registrars[0])
+	ruling := s.stolenFromNow(s.Registrar().Public())
+	s.move("VICTIM", "10.77.0.0/24")
+	for _, change := range []string{"add %s AS64777", "add %s AS64778", "remove %s AS64777", "reverse %s ns1.example.net"} {
+		s.run("route " + fmt.Sprintf(change, "10.77.0.0/24") + " --key victim.key")
+	}
+	s.recoverAndSignDrafts(ruling)
+	s.Expect(s.run("lookup 10.77.0.0/24"), "!AS64777", "AS64778", "ns1.example.net")
+}
+
 func TestARepeatedTransferKeepsItsDate(t *testing.T) {
 	s := newScene(t)
 	s.run("pool add 10.77.0.0/22 --key", s.Keys.Registrars[0])
@@ -169,9 +181,9 @@ func TestASellersRepeatedChangesDoNotGetTheBuyersRefused(t *testing.T) {
 		s.run("change submit sale.change --key other.key --key", s.NewPoolKey)
 		s.Check(os.Remove(s.path("sale.change")))
 	}
-	for _, again := range buyers[2:] {
-		s.run(again + " --key other.key")
-	}
+	s.refused(buyers[2]+" --key other.key", "SELLERS") // the buyer's notice cannot show that this is the value that it edited
+	s.run(buyers[2] + " --replace --key other.key")
+	s.run(buyers[3] + " --key other.key")
 	s.Expect(s.run("lookup 10.77.0.1"), "BUYERS")
 	s.expectMembers("AS64500:AS-X", "AS2")
 }
@@ -269,4 +281,48 @@ func TestARepeatedRouteDoesNotGetItsDeletionRefused(t *testing.T) {
 func TestASetCommandUnderOldRulesNamesTheUpkeep(t *testing.T) {
 	s := newSceneUnder(t, rules.SetsVersion-1)
 	s.refused("route as-set add --key victim.key "+customers+" AS1", "cadastre operator upkeep --newest-rules")
+}
+
+// The spare key's changes fall with its role, and the victim's later ones stand.
+func TestChangeAgainUndoesNoLaterChangeUnasked(t *testing.T) {
+	s := newScene(t)
+	s.giveVictim("10.77.0.0/22")
+	s.run("record create 10.77.0.0/25 netname=FIRST --key victim.key")
+	s.run("record create 10.77.1.0/25 netname=FIRST --key victim.key")
+	for _, set := range []string{"A", "B", "C", "D"} {
+		s.run("route as-set replace AS64496:AS-" + set + " AS1 AS9 --key victim.key")
+	}
+	ruling := s.stealAnEditorsRole()
+	cases := []struct{ fell, stood, lost string }{
+		{"record edit 10.77.0.0/25 netname=OLD", "record edit 10.77.0.0/25 netname=NEW", "netname"},
+		{"record delete 10.77.1.0/25", "record create 10.77.1.0/25 netname=NEW", "netname"},
+		{"record create 10.77.2.0/24 --holding netname=OLD", "record create 10.77.2.0/24 --holding netname=NEW", "netname"},
+		{"route providers AS64496 AS1", "route providers AS64496 AS2", "as-providers"},
+		{"route add 10.77.3.0/24 AS1", "route add 10.77.3.0/24 AS2", ""},
+		{"route as-set replace AS64496:AS-A AS2", "route as-set add AS64496:AS-A AS3", "AS3"},
+		{"route as-set replace AS64496:AS-B none", "route as-set add AS64496:AS-B AS3", "AS3"},
+		{"route as-set remove AS64496:AS-C AS1", "route as-set add AS64496:AS-C AS1", "AS1"},
+		{"route as-set add AS64496:AS-D AS2", "route as-set add AS64496:AS-D AS3", ""},
+	}
+	for _, c := range cases {
+		s.run(c.fell + " --key spare.key")
+		s.run(c.stood + " --key victim.key")
+	}
+	s.Recover(0, "--source", s.Disk, "--ruling", ruling)
+	s.Serve()
+	repeats := s.repeatsOf("VICTIM")
+	if len(repeats) != len(cases) {
+		t.Fatalf("the notice has %q", repeats)
+	}
+	for i, c := range cases {
+		again := repeats[i] + " --key victim.key"
+		if c.lost != "" {
+			out, _ := s.try(again)
+			s.Expect(out, c.lost+".*--replace")
+			again += " --replace"
+		}
+		s.run(again)
+	}
+	s.Expect(s.run("lookup 10.77.0.1"), "OLD")
+	s.expectMembers("AS64496:AS-D", "AS1", "AS2", "AS3", "AS9")
 }
