@@ -87,12 +87,13 @@ func (f *ruleFlags) run(cmd *cobra.Command, paths []string) error {
 		return err
 	}
 	var step rulingStep
+	decided := given.Beyond(draft)
 	after, err := f.settle(cmd, &step, before, draft, given, files)
 	if err != nil {
 		return err
 	}
 	step.Disputes.CautionIfFallen(step.after)
-	overruled := step.Disputes.CautionIfOverruled(draft, given)
+	overruled := step.Disputes.CautionIfOverruled(draft, decided)
 	step.QuarantineRoot, step.Step = step.after.QuarantineRoot, explain.StepBetween(before.Case, step.after)
 	if step.Leads, err = f.followLeads(cmd, after, &step); err != nil {
 		return fmt.Errorf("%s is written, but its leads could not be followed: %w", f.ruling, err)

@@ -2,6 +2,7 @@ package trustee
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -190,11 +191,21 @@ func (f *checkFlags) decide(cmd *cobra.Command, path string) (*ceremony.Review, 
 	}
 	a.Draft = f.agreed // whatever the file of --ruling agrees to, since the drafter may have written that
 	d, err := recheck.Decide(cmd.Context(), a, record)
-	if err == nil && f.ruling != "" {
-		d.CompareRuling(cmd.Context(), a, record, f.readRuling)
+	if err == nil {
+		f.compareRuling(cmd.Context(), d, record)
 	}
 	err = asWrongRecord(err)
 	return review, d, errors.Join(err, noteCheck(f.signing.ledgerPath(), review, d, err))
+}
+
+// compareRuling holds the record against the file of --ruling, or else the ruling that was last tried in the directory in this incident.
+func (f *checkFlags) compareRuling(ctx context.Context, d *recheck.Decision, record *trust.Record) {
+	a := &f.auditor
+	if f.ruling != "" {
+		d.CompareRuling(ctx, a, record, "you got ready for with --ruling", f.readRuling)
+	} else if tried, err := audit.ReadTriedRuling(a.Dir, false); err != nil || tried.Epoch == record.Epoch-1 {
+		d.CompareRuling(ctx, a, record, "was last tried in "+a.Dir, func() (ruling.Draft, error) { return tried.Draft, err })
+	}
 }
 
 // answer prints a check, and signs a record that is right if there is a key.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -142,5 +143,55 @@ func TestARuleThatIsRunAgainGivesTheSameRuling(t *testing.T) {
 	}
 	if written < steps/2 {
 		t.Errorf("only %d of %d steps wrote a ruling", written, steps)
+	}
+}
+
+func TestAFlagLeftOnTheCommandLineOverrulesNoNewDisputeInSilence(t *testing.T) {
+	s := newInquest(t)
+	first, second, third := s.sell(s.sellersKey), s.sell(s.sellersKey), s.sell(s.sellersKey)
+	guess := []string{"--stolen", at(s.sellersKey, second), "--except", at(s.sellersKey, third)}
+	s.rule(guess...)
+	again := append(guess, s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, first), "--not-mine", third))
+	s.wantStep(6, "OVERRULED: .*--stolen "+at(s.sellersKey, first), again...)
+	s.wantStep(0, "--stolen overrules it: .* from entry "+first, again...)
+	s.wantStep(0, "--except overrules it: it disowns entry "+third, again...)
+}
+
+// The manual shows "give_up" by itself, and a refusal asks for it.
+func TestAFileThatRulesOnNoChangeWithdrawsNoRuling(t *testing.T) {
+	s := newInquest(t)
+	s.rule("--stolen", at(s.sellersKey, s.sell(s.sellersKey)))
+	other := s.Ruling(`{"irregular": "void"}`)
+	s.must("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", other)
+	for _, flags := range [][]string{nil, {"--ruling", other}, nil} {
+		if out, status := s.Text(s.RecoverArgs(flags...)...); status != 1 || !strings.Contains(out, "a ruling was tried") {
+			t.Fatalf("recover %v exits %d:\n%s", flags, status, out)
+		}
+	}
+}
+
+func TestATrusteeIsToldThatARecordLacksTheRulingThatItTried(t *testing.T) {
+	s := newInquest(t)
+	first, second := s.sell(s.sellersKey), s.sell(s.sellersKey)
+	dirs := map[string]string{first: s.TempDir(), first + "," + second: s.TempDir()}
+	for voids, dir := range dirs {
+		s.must("audit", "--trust", s.Trust, "--dir", dir)
+		s.must("rule", "--dir", dir, "--ruling", filepath.Join(s.TempDir(), "ruling.json"), "--void", voids)
+		s.must("audit", "--trust", s.Trust, "--dir", dir) // as a monitor would
+	}
+	isWarned := func(dir string) bool {
+		return strings.Contains(s.must("trustee", "check", filepath.Join(s.AuditDir, "record"), "--trust", s.Trust, "--dir", dir), "the one that was last tried")
+	}
+	s.Recover(0, "--ruling", s.Ruling(`{"void": [{"index": `+first+`}]}`))
+	for voids, dir := range dirs {
+		if isWarned(dir) != (voids != first) {
+			t.Errorf("the record voids %s, and a trustee who tried %s is told the opposite of the truth", first, voids)
+		}
+	}
+	s.Serve()
+	s.NewAttempt("second")
+	s.Recover(0)
+	if isWarned(dirs[first]) {
+		t.Error("the last incident's ruling is held against the next record")
 	}
 }

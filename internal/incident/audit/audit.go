@@ -108,13 +108,11 @@ func (a *Auditor) Prepare() {
 // If the witnesses settle no head it audits what the sources prove, and the
 // findings hold the refusal that a recovery would meet.
 func (a *Auditor) Run(ctx context.Context) (*Result, error) {
-	if !a.Draft.Digest().IsZero() {
-		if err := NoteTriedRuling(a.Dir, a.Draft); err != nil {
-			return nil, err
-		}
-	}
 	a.Prepare()
 	a.Learn(ctx)
+	if err := a.noteTriedRuling(); err != nil {
+		return nil, err
+	}
 	search := a.Search()
 	s, err := search.Settle(ctx, search.AskLive(ctx))
 	if err != nil {

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"os"
+	"path/filepath"
 	"time"
 
 	"meridian.example/cadastre/entry"
@@ -14,6 +16,9 @@ import (
 type TriedRuling struct {
 	Digest entry.Hash `json:"digest,omitzero"`
 	Time   time.Time  `json:"time,omitzero"`
+	// Draft, if an audit tried it, is the ruling itself, and Epoch the one that it would end.
+	Draft ruling.Draft `json:"draft,omitzero"`
+	Epoch uint64       `json:"epoch,omitempty"`
 }
 
 // verdictDigest covers the part of a draft whose lack no later step would notice. A recovery that
@@ -29,7 +34,28 @@ func (t TriedRuling) IsLeftOutOf(d ruling.Draft) bool {
 
 // NoteTriedRuling records that d is the last ruling that was given in dir.
 func NoteTriedRuling(dir string, d ruling.Draft) error {
-	return workdir.WriteJSON(dir, workdir.TriedRulingFile, TriedRuling{verdictDigest(d), time.Now().UTC().Truncate(time.Second)}, 0o644)
+	return TriedRuling{Digest: verdictDigest(d), Time: time.Now()}.write(dir)
+}
+
+func (t TriedRuling) write(dir string) error {
+	t.Time = t.Time.UTC().Truncate(time.Second)
+	return workdir.WriteJSON(dir, workdir.TriedRulingFile, t, 0o644)
+}
+
+// noteTriedRuling records the audit's ruling, if that rules on any change. Otherwise it keeps the one
+// that an earlier release tried in this epoch, since only the progress that this audit replaces has it.
+func (a *Auditor) noteTriedRuling() error {
+	current := a.Chain.Current()
+	if a.Draft.RulesOnChanges() {
+		return TriedRuling{verdictDigest(a.Draft), time.Now(), a.Draft, current.Number}.write(a.Dir)
+	}
+	if _, err := os.Lstat(filepath.Join(a.Dir, workdir.TriedRulingFile)); err == nil {
+		return nil
+	}
+	if progress, err := saved.Peek(a.Dir); err == nil && !progress.Draft.IsZero() && progress.Tree.Size > current.Record.Head.Size {
+		return TriedRuling{Digest: progress.Draft, Time: progress.Read}.write(a.Dir)
+	}
+	return nil
 }
 
 // ReadTriedRuling returns what NoteTriedRuling last recorded. Releases up to 0.14.0 recorded nothing. If
@@ -43,7 +69,7 @@ func ReadTriedRuling(dir string, orProgress bool) (TriedRuling, error) {
 		return *tried, nil
 	}
 	if progress, err := saved.Peek(dir); err == nil && orProgress {
-		return TriedRuling{progress.Draft, progress.Read}, nil
+		return TriedRuling{Digest: progress.Draft, Time: progress.Read}, nil
 	}
 	return TriedRuling{}, nil
 }

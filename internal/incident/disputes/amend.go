@@ -58,12 +58,23 @@ func (all Statements) Amend(draft *ruling.Draft, step Step, c explain.Case) ([]r
 	return voids, nil
 }
 
+// Beyond returns the step without each start that a draft already has, unless the trustees moved it there.
+// Such a flag may only be left on the command line, and is then no decision against a dispute that is new.
+func (s Step) Beyond(draft *ruling.Draft) Step {
+	s.Stolen = slices.DeleteFunc(slices.Clone(s.Stolen), func(given rules.Theft) bool {
+		old := draft.TheftOf(given.Key)
+		return old != nil && !old.Postponed && old.From != nil && *old.From == given.From
+	})
+	return s
+}
+
 func (all Statements) accepted() Statements {
 	return slices.DeleteFunc(slices.Clone(all), func(st *Statement) bool { return !st.isAccepted })
 }
 
 // CautionIfOverruled tells where the amended draft says the opposite of an accepted statement by a decision of an
 // earlier step, and counts those statements. Only a person knows whether the trustees or the statement came later.
+// Where the step itself decides against one, that is only a caution.
 func (all Statements) CautionIfOverruled(draft *ruling.Draft, step Step) (overruled int) {
 	excepted, opposed := map[uint64]bool{}, map[uint64]bool{}
 	for _, item := range step.Except {
@@ -81,16 +92,22 @@ func (all Statements) CautionIfOverruled(draft *ruling.Draft, step Step) (overru
 	}
 	decisions := draft.Decisions()
 	for _, st := range all.accepted() {
-		var found []string
+		var found, decided []string
 		for _, theft := range st.dispute.Stolen {
 			ruled := draft.TheftOf(theft.Key)
 			isGiven := slices.ContainsFunc(step.Stolen, func(t rules.Theft) bool { return t.Key == theft.Key })
-			if ruled != nil && ruled.Postponed && !isGiven && (ruled.From == nil || theft.From < *ruled.From) {
+			switch {
+			case ruled == nil || !ruled.Postponed || ruled.From != nil && *ruled.From <= theft.From:
+			case isGiven:
+				decided = append(decided, fmt.Sprintf("--stolen overrules it: it calls %s stolen from entry %d", explain.ShortKey(theft.Key), theft.From))
+			default:
 				found = append(found, fmt.Sprintf("the trustees chose a later start for a theft: give --stolen %s@%d if this file is right, or else their --stolen again", theft.Key, theft.From))
 			}
 		}
 		for _, change := range st.disowned {
-			if decisions[change.Index] == findings.Keep && !excepted[change.Index] {
+			if excepted[change.Index] {
+				decided = append(decided, fmt.Sprintf("--except overrules it: it disowns entry %d", change.Index))
+			} else if decisions[change.Index] == findings.Keep {
 				found = append(found, fmt.Sprintf("the ruling keeps entry %d: give --void %[1]d if this file is right, or else --except for it", change.Index))
 			}
 		}
@@ -103,7 +120,7 @@ func (all Statements) CautionIfOverruled(draft *ruling.Draft, step Step) (overru
 			found[i] = "OVERRULED: " + found[i]
 		}
 		// These come first, since the list may be shortened.
-		st.Cautions = slices.Concat(found, st.Cautions)
+		st.Cautions = slices.Concat(found, decided, st.Cautions)
 		overruled += min(1, len(found))
 	}
 	return overruled

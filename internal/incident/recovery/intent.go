@@ -58,7 +58,8 @@ func (q *request) updateIntent() error {
 	if err := q.view.dir.writeIntent(q.intent); err != nil {
 		return err
 	}
-	if q.ruling != nil {
+	// A file that has only, say, the entries to give up may have been written beside the ruling, and so withdraws nothing.
+	if q.ruling != nil && (q.ruling.RulesOnChanges() || q.ruling.Digest().IsZero()) {
 		return audit.NoteTriedRuling(string(q.view.dir), *q.ruling)
 	}
 	if q.tried, err = audit.ReadTriedRuling(string(q.view.dir), !q.view.dir.has(FenceFile)); err != nil {
@@ -92,7 +93,7 @@ func (q *request) checkTried(drafted ruling.Draft) error {
 		return nil
 	}
 	return fmt.Errorf("a ruling was tried in %s (%s), and this recovery would go on without it, so whatever only that ruling undoes would stand. "+
-		"To recover under it, give its file with --ruling. To recover with no ruling, give --ruling a file that has only {}", string(q.view.dir), q.tried.Time.Format(time.RFC3339))
+		"To recover under it, give its file with --ruling, and put any other items in that file. To withdraw it, first give --ruling a file that has only {}", string(q.view.dir), q.tried.Time.Format(time.RFC3339))
 }
 
 // checkRuling must pass the ruling of a record that was drafted earlier, before that gets its first signature.

@@ -79,6 +79,8 @@ func TestARulingThatAnEarlierReleaseTriedIsNotForgotten(t *testing.T) {
 	s.try(s.barring("thief", true))
 	s.check(os.Remove(s.file(workdir.TriedRulingFile)))
 	_ = s.fencesNothing("a ruling was tried")
+	s.try(nil) // as the upgraded monitor would
+	_ = s.fencesNothing("a ruling was tried")
 }
 
 func TestARulingThatIsTriedAfterTheDraftStopsItsFirstSignature(t *testing.T) {

@@ -39,7 +39,7 @@ type request struct {
 
 	// intent is what this run and those before it have asked for.
 	intent intent
-	// tried is the ruling that was last tried in the directory, unless this run was given one.
+	// tried is the ruling that was last tried in the directory, unless this run has replaced or withdrawn it.
 	tried audit.TriedRuling
 }
 
