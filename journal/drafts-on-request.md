@@ -23,6 +23,6 @@ The two drafts that the verifier works out from proofs stay: a role that a conta
 
 ## The price
 
-A holder who repeats a change that it later ended brings that back, as its own command would. The notice says so beside each. A large AS set of version 6 whose pages stood must be replaced by hand.
+A holder who repeats a change that it later ended brings that back, as its own command would. The notice says so beside each. To [undo a later value or member](attack-rulings-0.15.md) takes `--replace`. A large AS set of version 6 whose pages stood must be replaced by hand.
 
 `TestRepeatingEveryChangeGivesBackTheServedState` lets 50 random changes fall with an allocation, and repeats them all. Nine tests of what the writer withheld went with it.
