@@ -55,4 +55,10 @@ A threshold for edits, atomic groups, passkeys as a kind of key, locks, and seve
 
 ## Checks
 
-The product agreed with the model at the first comparison, on 32 random histories of 10,900 entries. That covers the trie, the tables, saved progress, workers and a follower.
+The product agreed with the model at the first comparison, on 32 random histories of 10,900 entries. It then agreed on 384 more. Tests hold the trie, the tables, saved progress, workers and a follower to the same verdicts on such histories.
+
+A cluster that 0.14.0 founded was upgraded one node at a time under the fault drill's load, took version 8, and was recovered on workers, with no broken promise in 7,328 operations.
+
+`cadastre-drill bench recover` gave no wrong verdict on 3 million changes under version 8, alone and with two workers. Those histories have no put-contact.
+One of 0.14.0's, of that size, took 15.3, 14.5 and 15.3 s of CPU with that release, and 14.8, 15.0 and 16.2 s with version 8 and the other changes since, in alternate runs.
+The load average was about 200 on 32 cores, so that shows only that there is no large loss.
