@@ -25,7 +25,7 @@ Peak resident MiB with `GOMAXPROCS=32`. Each is one run on a heavily loaded mach
 | Also cores and large chunks, and a lower bound on read buffers | 476 | 973 |
 | No read-ahead of an import, in place of that bound | 477 | 944 |
 
-Two million records under 512 MiB now stop at 458 MiB, with the message. With 9 GiB or more, only the tree's room is smaller, by 96 MiB.
+With a ruling that voids one change in the middle of the smaller history, the peak is 483 under 512. Two million records under 512 MiB now stop at 458 MiB, with the message. With 9 GiB or more, only the tree's room is smaller, by 96 MiB.
 
 ## Options that lost
 

@@ -149,6 +149,7 @@ func compareEveryWay(t *testing.T, h *history, job replay.Job, want outcome) {
 
 	compare(t, "in pieces, as if every chunk were huge", replay.InPieces(job, 200*job.Workers*job.Workers*job.Workers), want)
 
+	compare(t, "in a gigabyte", replay.InMemory(job, 1<<30), want)
 	compare(t, "with the records on disk after every piece", replay.InRoom(replay.InPieces(job, 40_000), 1), want)
 
 	sealing := replay.WithChunkWork(job, 1000<<(job.Size%16))

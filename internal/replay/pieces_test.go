@@ -33,6 +33,12 @@ func InPieces(job Job, bytes int) Job {
 	return job
 }
 
+// InMemory returns the job with the sizes of a process that may take so many bytes.
+func InMemory(job Job, bytes int64) Job {
+	job.memory = bytes
+	return job
+}
+
 // InRoom returns the job with so many bytes for the records in its shards, and a part of that for each state.
 func InRoom(job Job, bytes int64) Job {
 	job.room = bytes
