@@ -326,3 +326,15 @@ func TestChangeAgainUndoesNoLaterChangeUnasked(t *testing.T) {
 	s.Expect(s.run("lookup 10.77.0.1"), "OLD")
 	s.expectMembers("AS64496:AS-D", "AS1", "AS2", "AS3", "AS9")
 }
+
+func TestChangeAgainTakesNoRoleFromAContactUnasked(t *testing.T) {
+	s := newScene(t)
+	ruling := s.stealAnEditorsRole()
+	s.run("contact grant VICTIM spare.key manage --key manager.key")
+	s.run("key new clerk.key")
+	s.run("contact add VICTIM clerk.key --roles edit --key spare.key")
+	s.Recover(0, "--source", s.Disk, "--ruling", ruling)
+	s.Serve()
+	s.run("contact add VICTIM clerk.key --roles edit,transfer --key victim.key")
+	s.refused(s.repeatsOf("VICTIM")[0]+" --key victim.key", "is a contact already")
+}
