@@ -12,17 +12,9 @@ A model that had not written them read the code, and tried it on the real progra
 | [A reused numeric id](bugs/reused-numeric-id-leads-to-a-departed-holder.md) | 13 of 300 random histories | `TestAnIDThatCannotBeAHandleIsGivenOutAnyNumberOfTimes` |
 | A run whose files left out a class, or gave it no usable date, erased that class's date. An old dump was then taken. | A test's date in the future, 2999, was one that no parser here reads, so it tested nothing. | `TestAnOldDumpBringsNothingBack` |
 
-## Left open
+## Fixed later
 
-An old dump brings a route back if no run has kept a later date: after the founding, and after runs with only the custodian's key. That holds also for a file with other classes, if a route is its newest object.
-
-| Way to fix it | Why not |
-|---|---|
-| Require the registrar's key in every run | It would put both keys on one machine for registries that keep them apart, and not help after the founding. |
-| Compare the dump with the time of the last change | A dump's newest object can be any time older than the run that followed it, so this needs a threshold. |
-| Keep the date in each route's record, or its holder | This would work. It changes what imports store and what answers show, and was not built. |
-
-A run that writes `dump-dates` also outdates a change to the pool's fields that was drafted before it. The refusal says to sign afresh. A waiting `custodian bind` is not affected.
+An old dump brought a route back after the founding, and after runs with only the custodian's key, since neither could write the pool's `dump-dates`. [The dates have moved](the-age-of-a-dump.md).
 
 ## What held
 

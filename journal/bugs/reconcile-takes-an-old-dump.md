@@ -6,10 +6,10 @@
 
 **Cause.** Only a delegated file's header was compared with the registry.
 
-**Fix.** An RPSL file is as new as its newest object. For each class, that must not be before the dates in the stored records. Routes are stored without dates, so a run also writes the dump's to the pool's `dump-dates` (`reconcile/age.go`).
+**Fix.** An RPSL file is as new as its newest object. The founding and each run keep that date, and a count of the older objects, [in a holder that stands for the old database](../the-age-of-a-dump.md).
 
-**Test.** `TestAnOldDumpBringsNothingBack`, seen failing.
+**Tests.** `TestAnOldDumpBringsNothingBack` and `TestAnOldDumpBringsNoRouteBackAfterTheFoundingOrTheCustodiansRun`, seen failing.
 
 **Cost.** One more change in a run. A dump whose only difference is the deletion of its newest object needs `--accept-loss newer-rows`, since an old dump has those very bytes.
 
-**Left.** A file with no dates cannot be checked. Nor can a file of routes alone, until a run with the registrar's key has changed something.
+**Left.** A file with no dates cannot be checked, nor one whose extra objects are as new as all that the registry has followed.

@@ -49,6 +49,17 @@ func (st standing) chosenID(h rules.Holder, inRows string) string {
 	return cmp.Or(inRows, h.Fields.Get(fields.CustodyID), h.Handle())
 }
 
+// onlyKeepsDates reports whether a holder is the one that stands for the old database. No export has it, unless it has been given numbers.
+func onlyKeepsDates(s *state.State, id entry.HolderID) bool {
+	if h, _ := s.Holder(id); h.OtherRegistry() != fields.OldDatabase {
+		return false
+	}
+	for range s.EachHeld(id) {
+		return false
+	}
+	return true
+}
+
 func goesByOrganisation(h rules.Holder) bool {
 	return strings.EqualFold(h.Handle(), h.Fields.Get(rpsl.FieldOrganisation))
 }
@@ -59,7 +70,7 @@ func (st standing) standingFields(id entry.HolderID, h rules.Holder) (names []st
 		names = append(names, fields.Standing...)
 	}
 	if id == entry.Pool {
-		names = append(names, fields.CustodianKeys, fields.DumpDates, fields.LastResortPolicy, "source")
+		names = append(names, fields.CustodianKeys, fields.LastResortPolicy, "source")
 	}
 	return names
 }

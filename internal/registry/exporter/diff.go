@@ -182,6 +182,10 @@ func (d *differ) diffHolders() {
 			ids[id] = d.holders[id]
 		}
 	}
+	maps.DeleteFunc(ids, func(id entry.HolderID, _ bool) bool {
+		_, existed := d.was.Holder(id)
+		return onlyKeepsDates(d.now, id) && (!existed || onlyKeepsDates(d.was, id))
+	})
 	for _, id := range slices.SortedFunc(maps.Keys(ids), func(a, b entry.HolderID) int { return bytes.Compare(a[:], b[:]) }) {
 		if now := d.now.ShowHolder(id); ids[id] || !reflect.DeepEqual(now, d.was.ShowHolder(id)) {
 			d.emit(Line{Type: "holder", ID: &id, Holder: now, Undone: ids[id]})

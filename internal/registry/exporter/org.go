@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/spans"
+	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
@@ -77,7 +78,7 @@ func (l *Log) readFounding(replayed *replay.Result) (founding, error) {
 		if err != nil {
 			return f, fmt.Errorf("entry %d: %w", index, err)
 		}
-		for _, item := range items {
+		for _, item := range slices.DeleteFunc(items, importer.IsOldDatabase) {
 			for name := range item.Fields.All() {
 				f.fields[name] = true
 			}

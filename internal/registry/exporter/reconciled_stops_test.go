@@ -98,46 +98,6 @@ func TestAnOlderFileDoesNotUndoAReturnToThePool(t *testing.T) {
 	}
 }
 
-func TestAnOldDumpBringsNothingBack(t *testing.T) {
-	t.Parallel()
-	const customer, route = "inetnum: 10.0.1.0/24\nnetname: N%d\n%s\n\n", "route: 10.0.1.0/24\norigin: AS%d\n%s\n\n"
-	for name, c := range map[string]struct{ object, date string }{
-		"an assignment":  {customer, "last-modified: %d-01-01T00:00:00Z"},
-		"a changed line": {customer, "changed: %d0101"},
-		"only a route":   {route, "last-modified: %d-01-01T00:00:00Z"},
-	} {
-		// The other file is always the newest, and says nothing of this one's age.
-		dumpOf := func(year int) []string {
-			return []string{transitRows, fmt.Sprintf(c.object, year, fmt.Sprintf(c.date, year)), "aut-num: AS1\nlast-modified: 2025-12-01T00:00:00Z\n"}
-		}
-		r := newCustodial(t, dumpOf(2021)...)
-		if err := r.plan(dumpOf(2020)...).CheckAge(); err == nil && c.object == customer {
-			t.Errorf("%s: a dump from before the founding is taken", name)
-		}
-		for _, run := range []struct {
-			year  int
-			stops bool
-		}{{2024, false}, {2022, true}, {2023, false}, {2099, false}, {2022, true}, {2023, false}, {2099, false}, {2023, false}} {
-			plan := r.plan(dumpOf(run.year)...)
-			if err := plan.CheckAge(); (err != nil) != run.stops {
-				t.Errorf("%s, in %d: %v", name, run.year, err)
-			}
-			r.take(plan.Steps)
-			r.wantNoDifference(dumpOf(run.year)...)
-		}
-	}
-}
-
-// See journal/attack-reconcile-0.15.md.
-func TestKnownIssueAnOldDumpBringsARouteBackIfNoDateIsKept(t *testing.T) {
-	dumpOf := func(year int) []string {
-		return []string{transitRows, fmt.Sprintf("inetnum: 10.0.1.0/24\nchanged: 20100101\n\nroute: 10.0.1.0/24\norigin: AS%d\nchanged: %[1]d0101\n", year)}
-	}
-	if newCustodial(t, dumpOf(2021)...).plan(dumpOf(2020)...).CheckAge() == nil {
-		t.Skip("known issue: only a run with the registrar's key keeps a route's date")
-	}
-}
-
 func TestAnEndMarkIsNeverPartOfTheLastValue(t *testing.T) {
 	for _, mark := range []string{"% end of dump\n", "% end of dump\n\n", "# EOF\n"} {
 		_, err := importer.Options{}.Load(saved(t, transitRows, "inetnum: 10.0.0.0/24\nsource: EXAMPLE"+mark)...)

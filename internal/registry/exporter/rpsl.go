@@ -136,6 +136,9 @@ func (p *rpslWriter) organisations(v View) {
 		referred[r.holder] = referred[r.holder] || written && namesHolder(r) && p.org(r) == p.orgs[r.holder]
 	}
 	for id, h := range v.State.Holders() {
+		if onlyKeepsDates(v.State, id) {
+			continue
+		}
 		described := h.Fields.Get(rpsl.FieldOrganisation) != ""
 		p.load(p.holderSource(id, h), append(p.standingFields(id, h), entry.FieldHandle, rpsl.FieldOrganisation)...)
 		if len(p.attrs) > 0 || described || referred[id] {

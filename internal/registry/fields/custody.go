@@ -23,7 +23,10 @@ const (
 	// OtherRegistryHandle begins the handle of such a holder. Every release has had the registrar approve
 	// handles, while a member could write any field alone up to 0.8.0, as an intruder can with one edit key.
 	OtherRegistryHandle = "OTHER-REGISTRY"
-	// DumpDates, on the pool, has a line for each RPSL class, with the date of the last dump that was reconciled.
+	// OldDatabase is the OtherRegistry of the custodial holder with OldDatabaseHandle. It has no numbers, and only keeps DumpDates.
+	OldDatabase       = "olddb"
+	OldDatabaseHandle = OtherRegistryHandle + "-OLD-DATABASE"
+	// DumpDates has a line for each RPSL class, with the age of the last dump that the registry followed.
 	DumpDates = "dump-dates"
 	// MadeUpHandle begins the handle of a custodial holder whose id cannot be one.
 	MadeUpHandle = "ID-"

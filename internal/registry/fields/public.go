@@ -35,7 +35,7 @@ var public = func() map[string]Subject {
 			import export default mp-import mp-export mp-default import-via export-via ` +
 			strings.Join([]string{rpsl.FieldRegistry, rpsl.FieldCountry, rpsl.FieldDate, rpsl.FieldStatus, rpsl.FieldTail, rpsl.FieldDuplicates}, " "),
 		Holder: entry.FieldHandle + " " + rpsl.FieldOrganisation + " name org-name org-type " + strings.Join(Standing, " "),
-		Self:   "address phone fax-no e-mail terms-of-service inaccuracy-report port43 " + routes.FieldThreshold + " " + LastResortPolicy + " " + DumpDates,
+		Self:   "address phone fax-no e-mail terms-of-service inaccuracy-report port43 " + routes.FieldThreshold + " " + LastResortPolicy,
 	} {
 		for name := range strings.FieldsSeq(list) {
 			names[name] = subject

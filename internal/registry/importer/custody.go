@@ -27,8 +27,12 @@ func (l *loader) holderFields(h *holder) entry.Fields {
 		}
 	}
 	described[entry.FieldHandle] = h.id
+	l.mark(described)
+	return entry.NewFields(described)
+}
+
+func (l *loader) mark(described map[string]string) {
 	if l.options.Custodian != (sig.PublicKey{}) {
 		described[fields.Custody] = fields.CustodyMark(l.options.Custodian)
 	}
-	return entry.NewFields(described)
 }

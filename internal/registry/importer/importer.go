@@ -20,7 +20,6 @@ import (
 	"os"
 	"regexp"
 	"strings"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/memory"
@@ -40,8 +39,6 @@ type Result struct {
 	LeftOut []LeftOut
 	// Whole means that every file shows where it ends, so an object that they lack was not merely cut off.
 	Whole bool
-	// Modified has, for each RPSL class in a later dump, the newest date of any object in that class's files.
-	Modified map[string]time.Time
 }
 
 // Load reads delegated-extended files and RPSL dumps, in any order, or one
@@ -93,7 +90,7 @@ type loader struct {
 	leftOut  []LeftOut
 	// mayBeCut is set by an RPSL dump that does not show where it ends.
 	mayBeCut bool
-	modified map[string]time.Time
+	ages     Ages
 	// mailboxes are the abuse contacts in objects of other classes, of which contactsRead had one.
 	mailboxes    map[contactName]string
 	contactsRead int
@@ -129,8 +126,8 @@ func newLoader(o Options) *loader {
 	return &loader{
 		report:  &Report{Findings: []Finding{}, Lost: []Loss{}, Public: []fields.PublicField{}, NotImported: map[string]int{}, Withheld: map[string]int{}},
 		holders: map[string]*holder{}, mailboxes: map[contactName]string{}, lost: map[lossKey]*Loss{},
-		modified: map[string]time.Time{},
-		store:    newFieldStore(fieldRoom), options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
+		ages:  Ages{},
+		store: newFieldStore(fieldRoom), options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
 	}
 }
 

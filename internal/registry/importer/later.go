@@ -5,11 +5,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/routes"
-	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/number"
 )
 
@@ -107,35 +105,6 @@ func (l *loader) whoHoldsWhat(holdings []holding) (items []entry.Imported) {
 		items = append(items, held, entry.Imported{What: entry.ImportRecord, Name: entry.Name{Kind: entry.KindHolding, Range: h.Range}, Fields: h.row})
 	}
 	return items
-}
-
-// ModifiedAttributes say when an object was last changed.
-var ModifiedAttributes = []string{"last-modified", "changed"}
-
-// fileDates finds the newest date in an RPSL file, and the classes that it has. A date in the future is a slip.
-type fileDates struct {
-	classes          map[string]bool
-	newest, tomorrow time.Time
-}
-
-func (d *fileDates) note(p *paragraph) {
-	class := string(p.name(p.attrs[0]))
-	if slices.Contains(routingClasses, class) || slices.Contains([]string{"inetnum", "inet6num", "aut-num", "organisation"}, class) {
-		d.classes[class] = true
-	}
-	for _, name := range ModifiedAttributes {
-		if _, latest := rpsl.Dates(p.lines(name)); latest.After(d.newest) && latest.Before(d.tomorrow) {
-			d.newest = latest
-		}
-	}
-}
-
-func (d *fileDates) addTo(byClass map[string]time.Time) {
-	for class := range d.classes {
-		if d.newest.After(byClass[class]) {
-			byClass[class] = d.newest
-		}
-	}
 }
 
 func (s StoredSet) owner() number.Range {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/outfile"
@@ -77,7 +78,7 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		for _, item := range items {
+		for _, item := range slices.DeleteFunc(items, IsOldDatabase) {
 			*counts[item.What]++
 			for name, value := range item.Fields.All() {
 				public.Add(subjectOf(item), name, value)

@@ -34,7 +34,7 @@ func (l *loader) finish() (*Result, error) {
 		return nil, &Refusal{l.report}
 	}
 	l.report.Manifest = chunks.link()
-	return &Result{First: l.report.Manifest, Chunks: chunks.all, Report: l.report, LeftOut: l.leftOut, Whole: !l.mayBeCut, Modified: l.modified}, nil
+	return &Result{First: l.report.Manifest, Chunks: chunks.all, Report: l.report, LeftOut: l.leftOut, Whole: !l.mayBeCut}, nil
 }
 
 func (l *loader) resolve(chunks *chunkList) {
@@ -76,6 +76,9 @@ func (l *loader) resolve(chunks *chunkList) {
 	for _, key := range slices.Sorted(maps.Keys(l.holders)) {
 		h := l.holders[key]
 		add(h.at, &l.report.Holders, entry.Imported{What: entry.ImportHolder, Holder: h.identity, Fields: l.holderFields(h)})
+	}
+	if item, isDated := l.oldDatabase(); isDated {
+		_ = m.Add(item) // it is short and well formed
 	}
 	for _, h := range holdings {
 		item := entry.Imported{What: entry.ImportHolding, Holder: entry.Pool, Name: entry.Name{Range: h.Range}}

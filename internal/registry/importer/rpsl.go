@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/rpsl"
+	"meridian.example/cadastre/sig"
 )
 
 // An attribute is a name and a value, as offsets into the text of a paragraph.
@@ -139,7 +140,10 @@ func (l *loader) readRPSL(in *lines) error {
 	p, previous := new(paragraph), new(paragraph)
 	before, contactsBefore := l.report.Objects, l.contactsRead
 	sourced, suspect := true, false
-	dates := fileDates{classes: map[string]bool{}, tomorrow: time.Now().Add(24 * time.Hour)}
+	dates := fileDates{classes: map[string]bool{}}
+	if l.options.Stored != nil {
+		dates.tomorrow = time.Now().Add(24 * time.Hour)
+	}
 	end := func() {
 		if len(p.attrs) == 0 {
 			return
@@ -149,7 +153,7 @@ func (l *loader) readRPSL(in *lines) error {
 		suspect = sourced && len(previous.attrs) > 0 && (!hasSource || in.unended && p.cutLike(previous))
 		sourced = sourced && hasSource
 		p.madeUp, in.madeUp = in.madeUp, false
-		if l.options.Stored != nil {
+		if l.options.Stored != nil || l.options.Custodian != (sig.PublicKey{}) {
 			dates.note(p)
 		}
 		l.addParagraph(p)
@@ -207,7 +211,7 @@ func (l *loader) readRPSL(in *lines) error {
 		return fmt.Errorf("%s has no inetnum, inet6num, aut-num or organisation object, no route, domain or as-set, and no abuse contact, so it is not a dump that can be imported", in.at.File)
 	}
 	l.checkEnd(in, read, previous)
-	dates.addTo(l.modified)
+	dates.addTo(l.ages)
 	l.report.Files = append(l.report.Files, File{in.at.File, "rpsl", read})
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/spans"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/number"
@@ -18,6 +19,7 @@ type dump struct {
 	leftOut          []importer.LeftOut
 	// sets has the sorted members of each AS set.
 	sets map[string][]string
+	ages importer.Ages
 }
 
 type holding struct {
@@ -44,7 +46,11 @@ func (d *dump) add(items []entry.Imported) {
 	for _, item := range items {
 		switch item.What {
 		case entry.ImportHolder:
-			d.holders = append(d.holders, item)
+			if importer.IsOldDatabase(item) {
+				d.ages, _ = importer.ParseAges(item.Fields.Map()[fields.DumpDates])
+			} else {
+				d.holders = append(d.holders, item)
+			}
 		case entry.ImportHolding:
 			d.holdings = append(d.holdings, holding{Range: item.Name.Range, holder: item.Holder})
 		case entry.ImportRecord:

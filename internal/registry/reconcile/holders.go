@@ -98,13 +98,17 @@ func (h *holders) withFreeHandle(handles []string, op func(handle string) entry.
 
 // enrol makes a custodial holder.
 func (h *holders) enrol(described map[string]string) (entry.HolderID, bool) {
-	custodian := h.custodians[0]
-	described[fields.Custody] = fields.CustodyMark(custodian)
 	return h.withFreeHandle(handlesFor(described), func(handle string) entry.Op {
 		described[entry.FieldHandle] = handle
-		setup := entry.Setup{Contacts: []entry.Contact{{Key: custodian, Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1}
-		return &entry.Enrol{Fields: entry.NewFields(described), Setup: setup, LastResort: true}
+		return h.enrolment(described)
 	})
+}
+
+func (h *holders) enrolment(described map[string]string) entry.Op {
+	custodian := h.custodians[0]
+	described[fields.Custody] = fields.CustodyMark(custodian)
+	setup := entry.Setup{Contacts: []entry.Contact{{Key: custodian, Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1}
+	return &entry.Enrol{Fields: entry.NewFields(described), Setup: setup, LastResort: true}
 }
 
 // isFoundOnlyByHandle reports whether a holder's handle is all that leads to it from its organisation's key.
@@ -253,7 +257,6 @@ func (h *holders) describe(before rules.Reader, d *dump) {
 			h.compare(id, holder, wanted, edits)
 			continue
 		}
-		h.t.plan.age.noteStored("organisation", holder.Fields)
 		if len(h.t.withoutMadeUp(edits, holder.Fields, wanted[entry.FieldHandle])) == 0 {
 			clear(edits)
 		}

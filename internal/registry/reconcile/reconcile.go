@@ -114,7 +114,8 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, chosen
 	if err != nil {
 		return nil, err
 	}
-	t.plan = Plan{Losses: newLosses(files), age: newAge(s, files, now), ofRecords: newDisclosure(), ofHolders: newDisclosure(), followsObjects: followsObjects(s, past)}
+	t.plan = Plan{Losses: newLosses(files), ofRecords: newDisclosure(), ofHolders: newDisclosure(), followsObjects: followsObjects(s, past)}
+	t.plan.age = newAge(s, files, d, t.plan.followsObjects, now)
 	t.plan.enrolments, t.plan.acceptsGaps = map[entry.HolderID]Step{}, chosen.Gaps
 	for _, key := range keys {
 		t.keys = append(t.keys, key.Public())
@@ -130,7 +131,7 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, chosen
 	(&recordWriter{t, holders, disputed, moved, d.holdings}).run(s, d)
 	// A transfer is refused if its buyer has just changed its country, so fields come last.
 	holders.describe(s, d)
-	t.recordAge()
+	holders.recordAge()
 	t.plan.tried = groupsOf(t.steps)
 	t.plan.withhold(func(Step) error { return nil })
 	return &t.plan, t.lacksKey

@@ -87,7 +87,6 @@ func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, wanted map[e
 			}
 			continue
 		}
-		w.plan.age.noteStored(rpsl.Class(name.Range.Family), stored)
 		var edits map[string]string
 		if !sameFields(stored, want) {
 			edits = difference(stored.Map(), want.Map())
