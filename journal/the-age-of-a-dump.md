@@ -29,6 +29,6 @@ For each class, the holder keeps three things about that class's file.
 
 ## Costs
 
-A registry with objects and no such holder, as 0.14.0 founded them, is asked once, and needs the registrar's key for that run. A custodial manifest of dated files differs from that of 0.14.0.
+A registry with routes or dated objects and no such holder, as 0.14.0 founded them, is asked once, and needs the registrar's key for that run. A first version asked every registry that had objects, and so stopped the first dump with dates after a founding with none. A custodial manifest of dated files differs from that of 0.14.0.
 
 The founding does not pass over a date in the future, as a run does, since the manifest would then depend on the day. The first run asks instead.

@@ -131,6 +131,15 @@ func TestARegistryThatKeptNoDatesAsksUntilItDoes(t *testing.T) {
 	}
 }
 
+func TestTheFirstDumpWithDatesIsTaken(t *testing.T) {
+	r := newCustodial(t, transitRows, customers(""))
+	plan := r.plan(routesOf(2021)...)
+	r.take(plan.Steps)
+	if first, older := plan.CheckAge(), r.plan(routesOf(2020)...).CheckAge(); first != nil || older == nil {
+		t.Errorf("the first: %v; an older one: %v", first, older)
+	}
+}
+
 func TestNoExportShowsTheHolderThatKeepsTheDates(t *testing.T) {
 	r := newCustodial(t, routesOf(2020)...)
 	r.take(r.plan(routesOf(2021)...).Steps)

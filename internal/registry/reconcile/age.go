@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
@@ -24,13 +25,13 @@ type age struct {
 	dump, kept           importer.Ages
 	// keeper is the holder that stands for the old database, or zero.
 	keeper entry.HolderID
-	// isUnknown means that the registry has objects, and no word of the age of their dump.
+	// isUnknown means that the registry may have followed a dump with dates, and has not kept them.
 	isUnknown bool
 	// tomorrow is the last date that counts. A later one is a slip, which any dump may correct.
 	tomorrow time.Time
 }
 
-func newAge(s *state.State, files *importer.Result, d *dump, followsObjects bool, now time.Time) age {
+func newAge(s *state.State, files *importer.Result, d *dump, now time.Time) age {
 	a := age{periodEnd: files.Report.PeriodEnd, dump: d.ages, tomorrow: now.Add(24 * time.Hour)}
 	for _, id := range s.HoldersByHandle(fields.OldDatabaseHandle) {
 		if holder, _ := s.Holder(id); holder.OtherRegistry() == fields.OldDatabase {
@@ -43,13 +44,27 @@ func newAge(s *state.State, files *importer.Result, d *dump, followsObjects bool
 			a.kept = nil
 		}
 	}
-	a.isUnknown = len(a.kept) == 0 && len(a.dump) > 0 && (followsObjects || hasRouting(s))
+	a.isUnknown = len(a.kept) == 0 && len(a.dump) > 0 && (!a.keeper.IsZero() || mayHaveFollowedDates(s))
 	return a
 }
 
-func hasRouting(s *state.State) bool {
+// mayHaveFollowedDates reports whether a registry has an object with a date, or one of those that are stored without.
+func mayHaveFollowedDates(s *state.State) bool {
+	isDated := func(stored rules.Table) bool { return stored.Get("last-modified")+stored.Get("changed") != "" }
 	for _, family := range number.Families {
 		for range inforce.Overlapping(s, family.All()) {
+			return true
+		}
+		for name, rec := range s.Records(family.All()) {
+			for p := range rec.Pieces(name) {
+				if p.Cell.Live() && isDated(p.Cell.Open().Fields) {
+					return true
+				}
+			}
+		}
+	}
+	for _, holder := range s.Holders() {
+		if isDated(holder.Fields) {
 			return true
 		}
 	}

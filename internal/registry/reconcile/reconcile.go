@@ -114,8 +114,7 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, chosen
 	if err != nil {
 		return nil, err
 	}
-	t.plan = Plan{Losses: newLosses(files), ofRecords: newDisclosure(), ofHolders: newDisclosure(), followsObjects: followsObjects(s, past)}
-	t.plan.age = newAge(s, files, d, t.plan.followsObjects, now)
+	t.plan = Plan{Losses: newLosses(files), age: newAge(s, files, d, now), ofRecords: newDisclosure(), ofHolders: newDisclosure(), followsObjects: followsObjects(s, past)}
 	t.plan.enrolments, t.plan.acceptsGaps = map[entry.HolderID]Step{}, chosen.Gaps
 	for _, key := range keys {
 		t.keys = append(t.keys, key.Public())
