@@ -21,18 +21,18 @@ import (
 
 // CheckNextConfig refuses keys and addresses that the epoch after the chain's newest should not
 // have. pool is a recovery's new registrar, and has no contacts in an upkeep. What the newest
-// epoch has already is let through, so that an old mistake cannot hold up a recovery. A lack of mirrors is not.
+// epoch has already is let through, so that an old mistake cannot hold up a recovery.
 func (c *Chain) CheckNextConfig(next *Config, pool entry.Setup, ruling rules.Ruling) error {
 	if err := next.Check(); err != nil {
 		return err
 	}
-	if err := next.CheckMirrors(); err != nil {
+	now := &c.Current().Record.Config
+	if err := next.CheckMirrors(); err != nil && len(now.Mirrors.Members) > 0 {
 		return err
 	}
 	if err := c.CheckNoneStolen(next, ruling); err != nil {
 		return err
 	}
-	now := &c.Current().Record.Config
 	if err := next.CheckRulesAfter(now); err != nil {
 		return err
 	}

@@ -95,6 +95,10 @@ signatures are awaited.`,
 				fmt.Fprintf(w, "This upkeep has opened epoch %d, but %s.\n", record.Epoch, since)
 				return
 			}
+			if outdated := record.CheckWritable(); outdated != nil { // an earlier release drafted it
+				fmt.Fprintf(w, "Epoch %d is open, but %v, with a new --dir.\n", record.Epoch, outdated)
+				return
+			}
 			fmt.Fprintf(w, "Epoch %d is open, under version %d of the rules, and writes have resumed. Old trust files still work; the newest is %s.\n",
 				record.Epoch, record.Config.Rules, file)
 			if paused != nil {

@@ -22,9 +22,19 @@ func TestATrusteeRefusesAFoundingThatCountsOneKeyTwice(t *testing.T) {
 	}
 }
 
-func TestATrusteeSignsNoDraftThatListsNoMirror(t *testing.T) {
+// Trustees who signed that draft with an earlier release can sign no other, and the epoch is fenced.
+func TestADraftThatWasBegunWithNoMirrorsCanStillBeSigned(t *testing.T) {
 	chain := trusttest.Found(t, trusttest.Founding(4, 3, 0))
-	for _, draft := range []*trust.Record{trusttest.Founding(4, 3, 0), trusttest.Recovery(chain.Current(), chain.Current().Record.Head)} {
+	if _, err := ceremony.NewReview(trusttest.Recovery(chain.Current(), chain.Current().Record.Head), chain); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestATrusteeSignsNoDraftThatLeavesARegistryWithNoMirror(t *testing.T) {
+	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
+	dropping := trusttest.Recovery(chain.Current(), chain.Current().Record.Head)
+	dropping.Config.Mirrors = trust.Group{}
+	for _, draft := range []*trust.Record{trusttest.Founding(4, 3, 0), dropping} {
 		if _, err := ceremony.NewReview(draft, chain); err == nil || !strings.Contains(err.Error(), "no mirror is listed") {
 			t.Errorf("the record of epoch %d: %v", draft.Epoch, err)
 		}

@@ -152,7 +152,7 @@ func (q *request) checkNewKeys(audited *replay.Result) (trust.Config, entry.Setu
 			return config, pool, err
 		}
 	}
-	if err := q.view.chain.CheckNextConfig(&config, pool, pending); err != nil {
+	if err := cmp.Or(q.view.chain.CheckNextConfig(&config, pool, pending), config.CheckMirrors()); err != nil {
 		return config, pool, fmt.Errorf("the next epoch's keys and URLs: %w", err)
 	}
 	return config, pool, nil

@@ -23,7 +23,7 @@ func (j *Job) check(next *trust.Config, report *operator.Report) error {
 	if err := found.CheckUndoesNothing(next, j.RosterEpoch, j.Chain); err != nil {
 		return err
 	}
-	if err := j.Chain.CheckNextConfig(next, entry.Setup{}, rules.Ruling{}); err != nil {
+	if err := cmp.Or(j.Chain.CheckNextConfig(next, entry.Setup{}, rules.Ruling{}), next.CheckMirrors()); err != nil {
 		return err
 	}
 	if !slices.Contains(report.LogKeys, next.LogKey) {

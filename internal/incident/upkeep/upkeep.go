@@ -136,17 +136,22 @@ func (j *Job) resume(record *trust.Record) error {
 	config := record.Config.Clone()
 	j.Edit(&config)
 	config.Rules = record.Config.Rules // settled when it was drafted
-	if j.NewestRules {
-		config.Rules = rules.Version
-	}
 	if record.Kind != trust.Upkeep || len(record.Config.Changes(&config)) > 0 {
 		return fmt.Errorf("%s holds another change than this one: finish that, then give a new --dir", j.Dir)
 	}
 	saved, err := durable.Load(j.path(TrustFile), trust.Parse)
-	if err != nil || saved == nil {
+	if err == nil && saved != nil {
+		err = j.learn(saved.UpTo(record.Epoch-1).Records(0), saved.Records(record.Epoch-1))
+	}
+	if err != nil || !j.NewestRules || record.Config.Rules >= rules.Version {
 		return err
 	}
-	return j.learn(saved.UpTo(record.Epoch-1).Records(0), saved.Records(record.Epoch-1))
+	older := fmt.Errorf("the record in %s names version %d of the rules: to adopt version %d, run another upkeep with a new --dir", j.Dir, record.Config.Rules, rules.Version)
+	if j.Chain.Epoch(record.Epoch) != nil {
+		return older
+	}
+	j.Log.Printf("WARNING: finishing this upkeep first, since its fence has stopped writes, though %v", older)
+	return nil
 }
 
 // learn extends the chain, and drops the addresses that the earlier records replace.

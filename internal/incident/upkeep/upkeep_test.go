@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/ceremony"
@@ -274,6 +275,31 @@ func TestDirectoryOfAnotherChangeIsNotResumed(t *testing.T) {
 	job.Edit = func(c *trust.Config) { c.LogKey = trusttest.Key("log-3").Public() }
 	if err := job.resume(record); err == nil || !strings.Contains(err.Error(), "another change") {
 		t.Errorf("another change: %v", err)
+	}
+}
+
+func TestNoUpkeepIsDraftedThatKeepsARegistryWithoutMirrors(t *testing.T) {
+	job := Job{Chain: trusttest.Found(t, trusttest.Founding(5, 4, 0))}
+	next := job.Chain.Current().Config.Clone()
+	if err := job.check(&next, &operator.Report{LogKeys: []sig.PublicKey{next.LogKey}}); err == nil || !strings.Contains(err.Error(), "no mirror is listed") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The epoch is fenced by then, and the upgrade has changed which rules are the newest.
+func TestAnUpkeepForTheNewestRulesThatAnEarlierReleaseDraftedCanBeFinished(t *testing.T) {
+	job, _ := keyRotation(t, rules.Version-2, operator.Report{})
+	job.Edit, job.NewestRules = func(*trust.Config) {}, true
+	epoch := job.Chain.Current()
+	record := trusttest.Recovery(epoch, epoch.Record.Head)
+	record.Kind, record.Pool, record.StateRoot, record.Config = trust.Upkeep, entry.Setup{}, trust.Hash{}, epoch.Config.Clone()
+	record.Config.Rules = rules.Version - 1
+	if err := job.resume(record); err != nil {
+		t.Errorf("before its epoch has opened: %v", err)
+	}
+	job.Chain = trusttest.Extend(t, job.Chain, record)
+	if err := job.resume(record); err == nil || !strings.Contains(err.Error(), "new --dir") {
+		t.Errorf("a finished upkeep passes for one that adopts the newest rules: %v", err)
 	}
 }
 
