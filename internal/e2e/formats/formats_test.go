@@ -34,6 +34,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -43,6 +44,7 @@ import (
 const (
 	enrolled, allocated, voided = 3, 5, 11
 	contract                    = "a contract"
+	customersRange              = "198.51.100.64/26"
 )
 
 var check = logtest.Must
@@ -81,6 +83,9 @@ func TestEveryFormatOfEveryReleaseStillOpens(t *testing.T) {
 			}
 			if semver.Compare(set, "v0.12.0") >= 0 {
 				t.Run("AS sets", func(t *testing.T) { openASSets(t, binary) })
+			}
+			if semver.Compare(set, "v0.15.0") >= 0 {
+				t.Run("key with a range", func(t *testing.T) { openKeyWithARange(t, binary) })
 			}
 		})
 	}
@@ -160,6 +165,21 @@ func openASSets(t *testing.T, binary string) {
 	stored := must(state.ReadSnapshot(bytes.NewReader(must(os.ReadFile(archive.StatePath("replica"))))))
 	if members, err := stored.ShowSet("AS64497:AS-PAGED").Members(); len(members) != 300 {
 		t.Errorf("the stored set has %d members: %v", len(members), err)
+	}
+}
+
+func openKeyWithARange(t *testing.T, binary string) {
+	out, err := exec.CommandContext(t.Context(), binary, "export", "--trust", "trust", "--source", "replica", "--format", "rpsl").CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "CUSTOMER") {
+		t.Errorf("the customer's record is not exported: %v\n%.2000s", err, out)
+	}
+	a := must(archive.Open("replica", archive.Options{}))
+	defer a.Close()
+	member := must(entry.ParseChange(must(a.Log.Entry(enrolled)))).ID()
+	stored := must(state.ReadSnapshot(bytes.NewReader(must(os.ReadFile(archive.StatePath("replica"))))))
+	contacts := stored.ShowHolder(member).Contacts
+	if !slices.ContainsFunc(contacts, func(c state.Contact) bool { return c.Range == must(number.Parse(customersRange)) }) {
+		t.Errorf("no stored contact has the range: %v", contacts)
 	}
 }
 

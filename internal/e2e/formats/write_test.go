@@ -52,7 +52,7 @@ func TestWrite(t *testing.T) {
 	}
 	registrar, trustees := c.Keys.Registrars[0], c.Keys.Trustees
 	run("import --out manifest delegated dump")
-	for _, name := range []string{"member", "log", "registrar"} {
+	for _, name := range []string{"member", "customer", "log", "registrar"} {
 		run("key new %s.key", name)
 	}
 	run("enrol MEMBER --details details --key member.key --key %s", registrar)
@@ -69,6 +69,8 @@ func TestWrite(t *testing.T) {
 	run("holder set MEMBER country=NL --key member.key --key registrar.key")
 	run("transfer 198.51.100.0/25 --to IMPORTED --drop-assignments --evidence contract --key member.key --out change")
 	run("route add 198.51.100.0/25 AS64496 --key member.key")
+	run("contact add MEMBER customer.key --roles edit --range %s --key member.key", customersRange)
+	run("record create %s netname=CUSTOMER --key customer.key", customersRange)
 	run("transfer AS64497 --to MEMBER --key member.key --key registrar.key")
 	var paged strings.Builder
 	for i := range 300 {

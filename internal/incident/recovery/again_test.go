@@ -69,7 +69,9 @@ func (s *scene) cosignWithout(in *intruder.Intruder, absent []*node) {
 	signed := must(in.Seal())
 	for _, m := range s.mirrors {
 		if !m.down.Load() { // It keeps the votes, and answers 202.
-			s.check(must(http.Post(m.url+"/add-votes", "", bytes.NewReader(s.withEveryVote(signed)))).Body.Close())
+			reply, err := http.Post(m.url+"/add-votes", "", bytes.NewReader(s.withEveryVote(signed)))
+			s.check(err)
+			s.check(reply.Body.Close())
 		}
 	}
 	for _, signer := range in.Offer(s.Context(), signed) {
