@@ -31,7 +31,12 @@ var (
 // live returns an open archive whose log has run on past its checkpoint.
 func live(t *testing.T) (*archive.Archive, *trust.Chain) {
 	t.Helper()
-	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
+	return liveFrom(t, trusttest.Founding(4, 3, 1))
+}
+
+func liveFrom(t *testing.T, founding *trust.Record) (*archive.Archive, *trust.Chain) {
+	t.Helper()
+	chain := trusttest.Found(t, founding)
 	a, err := archive.Open(t.TempDir(), archive.Options{})
 	must(t, err)
 	t.Cleanup(func() { must(t, a.Close()) })
@@ -173,4 +178,14 @@ func FuzzManifest(f *testing.F) {
 			t.Fatalf("%q passed as signed by %s", body, signer)
 		}
 	})
+}
+
+func TestNoBackupLeavesOutTheDocumentsOfUnknownRules(t *testing.T) {
+	t.Parallel()
+	founding := trusttest.Founding(4, 3, 1)
+	founding.Config.Rules = rules.Version + 1
+	a, chain := liveFrom(t, founding)
+	if _, err := Make(t.Context(), a.Dir, t.TempDir(), chain, registrar); !errors.Is(err, rules.UnknownVersionError(rules.Version+1)) {
+		t.Errorf("making it: %v", err)
+	}
 }

@@ -75,6 +75,10 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err != nil {
 		return nil, err
 	}
+	// It would pass over the documents of an operation that it does not know, and report none missing.
+	if err := held.Chain.Current().CheckRules(); err != nil {
+		return nil, err
+	}
 	// The node proves the key that its newest record gives it, which the trust file may lack.
 	if c, err = openSource(ctx, held.Latest, from, key); err != nil {
 		return nil, err
