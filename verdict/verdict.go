@@ -111,6 +111,9 @@ func lowest(indexes []uint64) []uint64 {
 // MalformedID stands in for the ID of an entry that is not a well-formed change.
 func MalformedID(b []byte) entry.ID { return entry.Sum("cadastre/malformed/v1\n", b) }
 
+// IsJunk reports whether the entry is no change. Its bytes may parse all the same, as an operation that its epoch lacked.
+func (v *Verdict) IsJunk() bool { return v.Fault == rules.Malformed }
+
 // Partly reports whether some of the change was applied.
 func (v *Verdict) Partly() bool { return len(v.Skipped) > 0 }
 

@@ -2,6 +2,8 @@ package routes
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -9,8 +11,11 @@ import (
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/store/archive/setaside"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict/verdictindex"
 )
 
 func TestARegistryTakesVersion8AndRecoversFromACustomersStolenKey(t *testing.T) {
@@ -62,4 +67,28 @@ func TestARegistryTakesVersion8AndRecoversFromACustomersStolenKey(t *testing.T) 
 	s.Expect(s.run("lookup 10.1.4.0/24"), "AS64496", "AS64500", "OURS", "!AS666")
 	s.Expect(s.run("lookup holder:VICTIM"), clerk.Public().String()+"  edit,transfer", "!"+stolen.Public().String())
 	s.Expect(s.victimsNotice(), "ROLES ARE BACK: contact "+clerk.Public().String(), fmt.Sprint(deletion.Index), fmt.Sprint(removal.Index))
+}
+
+func TestAPutContactUnderVersion7SpoilsNoProofOfWhatARecoveryUndid(t *testing.T) {
+	s := newSceneUnder(t, rules.SetsVersion)
+	s.run("route add 10.1.0.0/16 AS64496 --key victim.key")
+	victim, whole := site.Must(s.Client().Holder(s.Context(), "VICTIM")).ID, site.Block("10.1.0.0/16")
+	var deletion intruder.Planted
+	s.StopReplicas()
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		junk := &entry.Change{Op: &entry.AddContact{Holder: victim, Contact: entry.Contact{Key: s.LogKey.Public(), Roles: entry.AllRoles}, Put: true}}
+		junk.Sign(s.LogKey)
+		s.Check(in.Raw(junk.Bytes()))
+		deletion = site.Must(in.Log(&entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: victim, Name: entry.Name{Range: whole}, Addresses: whole}, site.Keys{s.LogKey}))
+	})
+
+	s.Recover(0, "--source", s.Disk)
+	s.Serve()
+	record := site.Must(trust.ParseRecord(site.Must(os.ReadFile(filepath.Join(s.AuditDir, "record")))))
+	q := setaside.Question{Holder: victim, Limit: 9}
+	s.await(fmt.Sprintf("entries [%d]", deletion.Index), func() string {
+		indexes, _, err := verdictindex.Verify(record.VerdictIndex, q.Query(), site.Get(s.Replicas[0].URL+q.Target(record.Epoch)))
+		return fmt.Sprint("entries ", indexes, err)
+	})
+	s.Expect(s.victimsNotice(), "Undone: 1 change", "The list is complete")
 }

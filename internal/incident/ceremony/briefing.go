@@ -61,7 +61,7 @@ func Brief(quarantine verdict.List, count int, read func(index uint64) []byte, r
 			}
 			logged := slices.Clone(read(v.Index))
 			change, err := entry.ParseChange(logged)
-			if err != nil {
+			if err != nil || v.IsJunk() {
 				room -= 1 << 10 // junk is not shown, but reading it takes time
 				continue
 			}

@@ -36,3 +36,16 @@ func TestTheBriefingOfThousandsOfVerdictsIsSmallAndHasTheRootCauses(t *testing.T
 		t.Errorf("a briefing of %d bytes reads (%v):\n%s", len(record.Briefing), err, text)
 	}
 }
+
+func TestAPutContactThatItsEpochLackedKeepsNoTrusteeFromSigning(t *testing.T) {
+	logged := (&entry.Change{Op: &entry.AddContact{Contact: entry.Contact{Roles: entry.RoleEdit}, Put: true}, Signatures: make([]entry.Signature, 1)}).Bytes()
+	quarantine := verdict.List{{ID: verdict.MalformedID(logged), Class: verdict.Unauthorized, Fault: rules.Malformed}}
+	record := &trust.Record{StateRoot: state.Empty().Root(), QuarantineRoot: quarantine.Root()}
+	var err error
+	if record.Briefing, err = Brief(quarantine, 1, func(uint64) []byte { return logged }, state.Empty()); err != nil {
+		t.Fatal(err)
+	}
+	if text, err := describeBriefing(record); err != nil || !strings.Contains(text, "1 unauthorized") {
+		t.Errorf("the briefing reads (%v):\n%s", err, text)
+	}
+}

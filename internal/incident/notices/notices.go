@@ -139,7 +139,7 @@ func (r *Recovery) count(ctx context.Context) (*tally, error) {
 	indexed, builder := !r.Record.VerdictIndex.IsZero(), verdictindex.NewBuilder("")
 	var needed []uint64
 	for v := range r.verdicts.All() {
-		if indexed || !r.wasTold(&v) {
+		if !v.IsJunk() && (indexed || !r.wasTold(&v)) {
 			needed = append(needed, v.Index)
 		}
 	}

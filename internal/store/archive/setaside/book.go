@@ -90,7 +90,7 @@ func (b Book) Index(ctx context.Context, chain *trust.Chain, log logstore.Source
 			return nil, err
 		}
 		for _, logged := range entries {
-			if index := edge.Size(); verdicts.Next(index) == index {
+			if index := edge.Size(); verdicts.Next(index) == index && !verdicts.Find(index).IsJunk() {
 				if _, err := decoder.Decode(logged, &change); err == nil {
 					builder.Add(index, &change)
 				}
