@@ -76,21 +76,26 @@ func (r *run) bindKeys(ctx context.Context) error {
 	}
 	r.authors.keys = make([]*sig.PrivateKey, len(answers))
 	stolen := stolenKeys(r.client.Chain())
-	var missing []entry.Binding
+	var imported, enrolled []entry.Binding
 	for i, a := range answers {
 		if a.Holder == nil || !a.Holder.LastResort {
 			continue
 		}
 		key := r.keyOf(a.Holder.ID, stolen)
 		r.authors.keys[i] = key
-		if !slices.ContainsFunc(a.Holder.Contacts, func(c state.Contact) bool { return c.Key == key.Public() }) {
-			missing = append(missing, entry.Binding{Holder: a.Holder.ID, Key: key.Public()})
+		switch binding := (entry.Binding{Holder: a.Holder.ID, Key: key.Public()}); {
+		case slices.ContainsFunc(a.Holder.Contacts, func(c state.Contact) bool { return c.Key == key.Public() }):
+		case a.Holder.Imported:
+			imported = append(imported, binding)
+		default:
+			enrolled = append(enrolled, binding)
 		}
 	}
 	// One stolen signature has an order refused, however many others it has.
 	trustees := slices.DeleteFunc(slices.Clone(r.Trustees), func(key *sig.PrivateKey) bool { return stolen[key.Public()] })
 	var orders []*client.Change
-	for some := range slices.Chunk(missing, 256) {
+	// Only imported holders may share an order.
+	for _, some := range slices.AppendSeq(slices.Collect(slices.Chunk(imported, 256)), slices.Chunk(enrolled, 1)) {
 		orders = append(orders, r.signed(&entry.BindKeys{Bindings: some}, trustees...))
 	}
 	return r.save(ctx, orders)

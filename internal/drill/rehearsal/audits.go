@@ -189,6 +189,11 @@ func (r *run) tryRuling(ctx context.Context, a *attempt) error {
 	for _, line := range history.CompareVerdicts(planted, f.Verdicts()) {
 		r.wrong = append(r.wrong, "under the ruling that was tried, "+line)
 	}
+	if a.ruling == "" { // Only an empty ruling withdraws the one that was tried.
+		if err := a.rule(a.dir+".ruling.json", rules.Ruling{}); err != nil {
+			return err
+		}
+	}
 	f, rulings.Withdrawn, err = r.timeAudit(ctx, a)
 	if err != nil {
 		return err
