@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -155,6 +156,7 @@ func unnamedBalancer(t *testing.T, current, other string, lookups *atomic.Int32)
 }
 
 func TestAReadIsNotBegunAgainBecauseOtherServersLackItsCheckpoint(t *testing.T) {
+	testenv.Slow(t)
 	for _, others := range []string{"have passed it", "are behind"} {
 		t.Run(others, func(t *testing.T) {
 			r, memory := servertest.New(t), t.TempDir()
@@ -216,6 +218,7 @@ type stopped struct{ *servertest.Registry }
 func (stopped) View() *server.View { return nil }
 
 func TestAClientLeavesTheConnectionsThatABalancerDealtToAStoppedServer(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.New(t)
 	type dealt struct{}
 	var next atomic.Value

@@ -5,12 +5,14 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
 
 // A call that is handed a head must find it, or a later one, as the floor of its next call.
 func TestNoHeadIsHandedOutBeforeItIsTheFloor(t *testing.T) {
+	testenv.Slow(t)
 	chain := trusttest.Found(t, trusttest.Founding(4, 3, 3))
 	headAt := func(size uint64) *Head {
 		return &Head{Verified: &trust.Verified{Number: checkpoint.Number{Epoch: 1, Size: size}}, chain: chain}

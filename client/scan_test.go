@@ -15,6 +15,7 @@ import (
 )
 
 func TestSearchLogFindsAChangeFromAnyStamp(t *testing.T) {
+	testenv.Slow(t)
 	r, alice := twoManagers(t)
 	c := open(t, r.Trust, t.TempDir(), r.URL())
 	var changes []*entry.Change

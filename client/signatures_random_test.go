@@ -10,12 +10,14 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
 
 func TestNoCopyThatLacksANeededKeyGetsACleanReceipt(t *testing.T) {
+	testenv.Slow(t)
 	r, alice := twoManagers(t)
 	bob := r.Member("BOB", "10.2.0.0/16")
 	contact := func(holder entry.HolderID, name string) entry.Op {

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 var well = api.Status{Leader: "replica-1", Serving: true, Checkpoint: checkpoint.Number{Epoch: 1, Size: 9}}
@@ -107,6 +108,7 @@ func TestUpdateDoesNotWaitOutAnAilingReplicaAndIsSavedOnce(t *testing.T) {
 }
 
 func TestUpdateAtAFrozenLeaderAwaitsTheElectionAtAnotherReplica(t *testing.T) {
+	testenv.Slow(t)
 	r, change := aliceWrites(t)
 	p := pair{other: &api.Status{Serving: true, Checkpoint: checkpoint.Number{Epoch: 1, Size: 1000}, Problem: "no leader"}}
 	c := p.client(t, r, nil, drops, saves)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -56,6 +57,7 @@ func TestSparseAllocationsCannotGrowRecordsWithoutBound(t *testing.T) {
 }
 
 func TestRecordsInOneProofShareTheLimitOnCuts(t *testing.T) {
+	testenv.Slow(t)
 	type stock struct {
 		name, without, cutIn string
 	}

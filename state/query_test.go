@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -118,6 +119,7 @@ func (w *world) checkHolder(t *testing.T, s *State, id entry.HolderID, limit int
 }
 
 func TestProvenAnswersMatchASearchOfEverything(t *testing.T) {
+	testenv.Slow(t)
 	for seed := range uint64(15) {
 		w := newWorld(seed)
 		for range 250 {

@@ -7,10 +7,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // The builder hashes nodes together, in pages, parts and runs, and a Txn one by one.
 func TestALargeBuildHasTheRootOfSingleWrites(t *testing.T) {
+	testenv.Slow(t)
 	rng := rand.New(rand.NewPCG(9, 9))
 	var x Txn
 	var pairs []pair

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // A model maps keys, written in 0s and 1s, to values.
@@ -70,6 +72,7 @@ func contents(t Tree) model {
 }
 
 func TestHistoryDoesNotChangeTheRootOrOlderTrees(t *testing.T) {
+	testenv.Slow(t)
 	rng := rand.New(rand.NewPCG(1, 1))
 	m, x := model{}, Tree{}.Begin()
 	var trees []Tree

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
@@ -42,6 +43,7 @@ func TestJunkStatementTakesBoundedMemory(t *testing.T) {
 }
 
 func TestUnsignedStatementIsRefusedUnparsed(t *testing.T) {
+	testenv.Slow(t)
 	chain := tt.Found(t, tt.Founding(4, 3, 0))
 	for name, file := range junk() {
 		var err error

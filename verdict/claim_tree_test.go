@@ -5,10 +5,12 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 )
 
 func TestClaimsAgreeWithOneIndexForEachNumber(t *testing.T) {
+	testenv.Slow(t)
 	const numbers = 6000
 	for seed := range uint64(6) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/verdict"
 )
@@ -32,6 +33,7 @@ func someVerdicts(n int) (list verdict.List) {
 }
 
 func TestAStoreHoldsAndProvesWhatAListDoes(t *testing.T) {
+	testenv.Slow(t)
 	for _, n := range []int{0, 1, 63, 64, 65, 129, 1000, 500_000} {
 		list := someVerdicts(n)
 		file, root := list.Append(nil), list.Root()

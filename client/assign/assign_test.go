@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 )
@@ -156,6 +157,7 @@ func TestSyncSendsOnlyTheDifference(t *testing.T) {
 }
 
 func TestALongSyncGivesEachStepItsOwnReceipt(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.New(t)
 	r.Member("ALICE", "10.1.0.0/16")
 	c := must(client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{r.URL()}}))

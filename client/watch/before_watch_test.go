@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -73,6 +74,7 @@ func TestAFirstWatchFollowsNumbersThatLeftWithoutTheHoldersName(t *testing.T) {
 }
 
 func TestAFirstWatchTakesNoHonestSaleForATheft(t *testing.T) {
+	testenv.Slow(t)
 	for name, sell := range map[string]func(s *scene){
 		"by a key that was removed later": func(s *scene) {
 			s.Do(s.sale(taken), deal...)
@@ -131,6 +133,7 @@ func TestAnEarlierTheftIsReportedUntilItIsTaken(t *testing.T) {
 }
 
 func TestAFirstWatchKeepsItsNumbersThroughALongLog(t *testing.T) {
+	testenv.Slow(t)
 	s := newScene(t)
 	// A read stops short once it has kept 16 MiB, at the end of a run of 4,096 entries.
 	var batch []server.Submission

@@ -10,9 +10,11 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestNoLookupGoesBackBehindAnEvent(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, alice, thief, now := aliceAndThief(t)
 	trailing := client.Options{Dir: t.TempDir(), Replicas: []string{r.Clone().URL()}}
@@ -54,6 +56,7 @@ func TestAWatchThatShowsNothingShutsOutNoServerThatTrails(t *testing.T) {
 }
 
 func TestAStoppedProcessWithTheMemorysLockHoldsNoEventBack(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, alice, thief, now := aliceAndThief(t)
 	c := open(t, r.Clone())

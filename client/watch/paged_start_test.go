@@ -11,10 +11,12 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/state"
 )
 
 func TestAFirstWatchMissesNoNumbersThatAreBoughtBetweenTwoPages(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.New(t)
 	alice, seller := r.Member("ALICE", "10.2.0.0/16"), r.Member("SELLER", "10.1.0.0/16")
 	buy := func(block string) {

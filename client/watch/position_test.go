@@ -237,6 +237,7 @@ func FuzzAPositionsSalesSurviveTheirText(f *testing.F) {
 }
 
 func TestOneRunDoesNotPassWithAPositionBeyondTheLog(t *testing.T) {
+	testenv.Slow(t)
 	s := newScene(t)
 	s.position.Next += 1000
 	s.stealUnnamed("10.1.5.0/24")

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/setaside"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -87,6 +88,7 @@ func TestAPositionDoesNotPassARecoveryWithoutItsVerdicts(t *testing.T) {
 }
 
 func TestARunningWatchAsksAgainForVerdictsThatAreNotReady(t *testing.T) {
+	testenv.Slow(t)
 	s := newScene(t)
 	_, resale := s.rob()
 	s.recover()

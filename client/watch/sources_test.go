@@ -36,6 +36,7 @@ func TestAStarvedMirrorAndOldReplicasDoNotHideATheftFromOneRun(t *testing.T) {
 }
 
 func TestOneRunDoesNotTakeAnOldCheckpointForThePresent(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.New(t)
 	r.Clock = func() time.Time { return time.Now().Add(-2 * feed.QuietAfter) }
 	r.Member("ALICE", "10.1.0.0/16")
@@ -45,6 +46,7 @@ func TestOneRunDoesNotTakeAnOldCheckpointForThePresent(t *testing.T) {
 }
 
 func TestADraggingMirrorDoesNotHoldAWatch(t *testing.T) {
+	testenv.Slow(t)
 	r, alice, thief, now := aliceAndThief(t)
 	theft := steal(r, alice, thief, "10.1.5.0/24")
 	honest := new(mirror).serve(t, r)
@@ -133,6 +135,7 @@ func TestARunningWatchMovesToTheMirrorsOfANewEpoch(t *testing.T) {
 }
 
 func TestMirrorCannotHideAChange(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.New(t)
 	r.Member("ALICE", "10.1.0.0/16")
 	liar := (&mirror{hide: func(b []byte) bool { return entry.Code(b[1]) == entry.CodeTransfer }}).serve(t, r)
@@ -149,6 +152,7 @@ func TestMirrorCannotHideAChange(t *testing.T) {
 }
 
 func TestAMirrorCannotSendTheWatchElsewhere(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.New(t)
 	r.Member("ALICE", "10.1.0.0/16")
 	elsewhere := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("%s was fetched", r.URL) }))
@@ -269,6 +273,7 @@ func TestAResumedWatchNamesTheEntriesOfABranchThatWasGivenUp(t *testing.T) {
 }
 
 func TestAClockThatIsBehindDoesNotMakeSilencePassForSafety(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.New(t)
 	r.Clock = func() time.Time { return time.Now().Add(time.Hour) }
 	r.Member("ALICE", "10.1.0.0/16")

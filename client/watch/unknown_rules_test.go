@@ -8,12 +8,14 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
 // Newer rules may have operations that this program would take for junk, and so pass over in silence.
 func TestNothingReadsOnUnderRulesThatItDoesNotKnow(t *testing.T) {
+	testenv.Slow(t)
 	s := newScene(t)
 	s.Recover(func(r *trust.Record) { r.Config.Rules = rules.Version + 1 })
 	s.editBy("thief")

@@ -10,10 +10,12 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
 func TestNoLookupGoesBackBehindAnEventOfARoundWithNoSeal(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, alice, thief, now := aliceAndThief(t)
 	dir, trailing := t.TempDir(), r.Clone().URL()

@@ -120,6 +120,7 @@ func TestOneEntryOfAHugeChunkTakesLittleMemory(t *testing.T) {
 }
 
 func TestHugeCopiesGiveWhatSmallOnesDo(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // sameChunks is a log whose chunks are all alike, and whose first never comes. It counts the others that are taken.
@@ -40,6 +41,7 @@ func (l *sameChunks) read(ctx context.Context, first, _ uint64) ([][]byte, error
 }
 
 func TestMoreCoresHoldNoMoreOfAnIntrudersLargeChunks(t *testing.T) {
+	testenv.Slow(t)
 	const chunkBytes, mostHeld = 32 << 20, 384 << 20
 	l := &sameChunks{entries: logtest.Tiny(0, 0, ChunkSize)}
 	junk := bytes.Repeat([]byte("x"), 32<<10)

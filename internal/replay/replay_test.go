@@ -263,6 +263,7 @@ func TestAFailedReadEndsTheRun(t *testing.T) {
 }
 
 func TestADamagedSavedResultIsRefused(t *testing.T) {
+	testenv.Slow(t)
 	s := scenario(t, "takeover.txt")
 	var saved bytes.Buffer
 	if err := s.run(s.job(s.size())).Save(&saved); err != nil {

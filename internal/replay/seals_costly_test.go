@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // WithChunkWork is job with another bound on what the seals of a chunk may cost.
@@ -80,6 +81,7 @@ func (s *script) sealWork() int64 {
 
 // It is an accepted limit, in docs/limits.md, that these cost as the square. See journal/wide-changes.md.
 func TestTrueSealsOverOneBucketAreLeftUncheckedAndNotCalledFalse(t *testing.T) {
+	testenv.Slow(t)
 	shapes := map[string]func(n int) string{
 		"records in one bucket": func(n int) (lines string) {
 			for i := range n {

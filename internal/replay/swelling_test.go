@@ -188,6 +188,7 @@ func TestUsingUpTheSecondPassHidesNoSwelling(t *testing.T) {
 
 // The decoy's path is heavier than the victim's, and has very many records.
 func TestAKeptDecoyHidesNoLaterSwelling(t *testing.T) {
+	testenv.Slow(t)
 	var text strings.Builder
 	text.WriteString(swellingHolders + "registrar+a transfer pool alpha 10.2/16\n")
 	for n := range 120 {

@@ -66,6 +66,7 @@ func checkWithinAllowance(t *testing.T, shards int, most uint64) {
 }
 
 func TestAChangeOverOthersHoldingsHidesNoFalseSeal(t *testing.T) {
+	testenv.Slow(t)
 	const whole, one = " 10.0.0.0/16", " 10.0.255.255/32"
 	cut := wholeBlock + "a create alpha" + whole + " descr=x\n" + eachAddress("a+b transfer alpha beta", 2000, 2) + "c enrol gamma c\n"
 	buy := "a+c transfer alpha gamma" + one + "\n"

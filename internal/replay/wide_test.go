@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
@@ -33,6 +34,7 @@ func voidedOver(t *testing.T, holdings int, wide string) *script {
 }
 
 func TestAVoidedWideChangeCostsNoMoreOverMoreHoldings(t *testing.T) {
+	testenv.Slow(t)
 	for _, wide := range []string{"a+b transfer alpha beta 0.0.0.0/0", "a create alpha 0.0.0.0/0 descr=wide"} {
 		cost := func(line string) uint64 {
 			s := voidedOver(t, 4*stage.MostTried, line)

@@ -50,6 +50,7 @@ func scatteredThen(t *testing.T, line string) *script {
 }
 
 func TestWideChangesStopAReplayAtItsAllowance(t *testing.T) {
+	testenv.Slow(t)
 	for name, line := range wideChanges {
 		for _, allowance := range []Cost{{Reads: 10 * scattered, Bytes: ample.Bytes}, {Reads: ample.Reads, Bytes: 1 << 20}} {
 			s := scatteredThen(t, line)

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func must(t *testing.T, err error) {
@@ -41,6 +43,7 @@ func TestFailedFsyncIsNeverSurvived(t *testing.T) {
 }
 
 func TestAStalledLogDoesNotKeepAProcessAliveAfterAFailedFsync(t *testing.T) {
+	testenv.Slow(t)
 	if os.Getenv("DURABLE_TEST_CHILD") != "" {
 		_, pipe, err := os.Pipe()
 		must(t, err)

@@ -4,9 +4,12 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"testing"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestAMapAgreesWithGosOwnEvenWithoutADisk(t *testing.T) {
+	testenv.Slow(t)
 	type value [100]uint64 // so that few keys outgrow the cache
 	const keys = 40_000
 	for _, hasDisk := range []bool{true, false} {

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -59,6 +60,7 @@ func TestASaleDoesNotDropOneAssignmentInPlaceOfAnother(t *testing.T) {
 }
 
 func TestABundleNeedsTheFlagsThatItsChangesNeedOneByOne(t *testing.T) {
+	testenv.Slow(t)
 	steps := []string{
 		"record create 10.1.1.0/24 netname=A descr=B",
 		"record create 10.1.1.0/24 netname=A",

@@ -82,6 +82,7 @@ func TestOnlyTheSaleOfItsNumberEndsASet(t *testing.T) {
 }
 
 func TestNoKeyOutrunsAnOrderOnASet(t *testing.T) {
+	testenv.Slow(t)
 	d := newDeskForSets(t, rules.SetsVersion)
 	large := d.list("list", severalPages)
 	for i, c := range []struct {

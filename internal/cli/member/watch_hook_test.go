@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/client/watch"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // failingHook prints its input and its argument, but fails while the file that the argument names is missing.
@@ -20,6 +21,7 @@ func failingHook(leave string, warn func(error)) (*watchHook, *bytes.Buffer) {
 }
 
 func TestARunningWatchTriesItsHookAgainAndPassesTextAsText(t *testing.T) {
+	testenv.Slow(t)
 	leave, warnings := filepath.Join(t.TempDir(), "$(exit 9) *"), 0
 	hook, output := failingHook(leave, func(error) {
 		warnings++

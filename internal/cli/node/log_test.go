@@ -16,6 +16,7 @@ import (
 
 	"meridian.example/cadastre/internal/base/logqueue"
 	"meridian.example/cadastre/internal/cli/command"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // A hungFile takes no write until it is thawed.
@@ -91,6 +92,7 @@ func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
 }
 
 func TestANodeThatFailsExitsThoughNobodyReadsItsLog(t *testing.T) {
+	testenv.Slow(t)
 	const asNode = "CADASTRE_TEST_AS_NODE"
 	if os.Getenv(asNode) != "" {
 		failing := command.Program{Name: "test"}
@@ -119,6 +121,7 @@ func TestANodeThatFailsExitsThoughNobodyReadsItsLog(t *testing.T) {
 }
 
 func TestANodeThatFailsExitsThoughNobodyReadsItsJSON(t *testing.T) {
+	testenv.Slow(t)
 	const asNode = "CADASTRE_TEST_AS_NODE"
 	if os.Getenv(asNode) != "" {
 		failing := command.Program{Name: "test"}

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/crypto/batch"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestEveryBadSignatureIsFoundAndNoOther(t *testing.T) {
+	testenv.Slow(t)
 	v := batch.New() // one for all, so that leftovers from a batch would show
 	for seed, s := range shapes {
 		for _, n := range []int{0, 1, 7, 8, 33, 700, 6000} {

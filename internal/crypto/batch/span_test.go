@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/crypto/batch"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // A chunk is a batch as a replay gives it.
@@ -84,6 +85,7 @@ func cleanChunks(sizes ...int) (chunks []*chunk) {
 }
 
 func TestSpansGiveTheVerdictsOfSingleChecks(t *testing.T) {
+	testenv.Slow(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	clean := cleanChunks(0, 5, 9, 100, 700, 2048, 2049, 4500)
 	clean = append(clean, chunkOf(shape{}.generate(20, 600)))
@@ -174,6 +176,7 @@ func TestAFailureOutlivesAnEarlySettling(t *testing.T) {
 
 // Keys that are no points are quick to make and to refuse.
 func TestAFloodOfKeysDoesNotConfuseDeferredChunks(t *testing.T) {
+	testenv.Slow(t)
 	clean := cleanChunks(300)[0]
 	flood := &chunk{}
 	for i := range 140000 {

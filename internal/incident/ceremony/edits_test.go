@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -142,6 +143,7 @@ func TestTrusteeRefusesAnUpkeepWhoseHeadNobodyIsShownToHold(t *testing.T) {
 
 // Whatever a drafter does to a line, the trustee refuses the draft or is shown something else.
 func TestNoEditOfADraftGoesUnnoticed(t *testing.T) {
+	testenv.Slow(t)
 	chain, recovery := draftOf(t, trust.Recovery, 10, 9, 10, 10, 12, 12, 12, 12, 10, 10, 9)
 	recovery.Unsaved = []checkpoint.Tree{log.Tree(12)}
 	recovery.Abandoned = []checkpoint.Tree{log.Tree(19)}

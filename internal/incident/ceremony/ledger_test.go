@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -65,6 +66,7 @@ func eachFlip(t *testing.T, path string, check func(damaged []byte)) {
 }
 
 func TestNoFlippedBitInALedgerLetsATrusteeSignASecondRecord(t *testing.T) {
+	testenv.Slow(t)
 	chain := tt.Found(t, tt.Founding(4, 3, 1))
 	key, ledger := tt.Key("trustee-0"), filepath.Join(t.TempDir(), "ledger")
 	if err := recoveryAt(t, chain, 10).Sign(key, ledger, agree); err != nil {
@@ -79,6 +81,7 @@ func TestNoFlippedBitInALedgerLetsATrusteeSignASecondRecord(t *testing.T) {
 }
 
 func TestNoFlippedBitHidesThatARecordWasFoundWrong(t *testing.T) {
+	testenv.Slow(t)
 	ledger, record := filepath.Join(t.TempDir(), "ledger"), tt.Founding(4, 3, 1)
 	for _, outcome := range []ceremony.Checked{ceremony.CheckedRight, ceremony.CheckedWrong} {
 		if err := ceremony.NoteCheck(ledger, record, outcome); err != nil {

@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -206,6 +207,7 @@ func TestAStateThatWasCutShortIsCompleted(t *testing.T) {
 }
 
 func TestAFalseStateMakesNoSeedAndDoesNotSpoilTheNextRun(t *testing.T) {
+	testenv.Slow(t)
 	s := someState(t, 1)
 	dir := writeSeed(t, s)
 	whole, err := os.ReadFile(archive.StatePath(dir))
@@ -261,6 +263,7 @@ func TestAReplicaThatTheOthersCannotReachGetsTheStateDirectly(t *testing.T) {
 }
 
 func TestAStateThatIsSentAsItIsBuiltEndsAsTheSeeds(t *testing.T) {
+	testenv.Slow(t)
 	openEpoch := func(x *state.Txn) { x.PutMeta(rules.Meta{Version: 2}) }
 	moveNumbers := func(x *state.Txn) { x.PutHolding(rules.Holding{Range: number.Single(number.ASN, number.From64(1))}) }
 	for name, c := range map[string]struct {

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // lacking is a check that found none of n documents, those of changes 0 to n-1.
@@ -67,6 +68,7 @@ func TestAnAuditResumesWithMoreMissingDocumentsThanItRemembers(t *testing.T) {
 }
 
 func TestErasedDocumentsAreNotMissingPastWhatACheckRemembers(t *testing.T) {
+	testenv.Slow(t)
 	const count = maxMissing + 1
 	keys := make([]document.Key, count)
 	for i := range keys {
@@ -83,6 +85,7 @@ func TestErasedDocumentsAreNotMissingPastWhatACheckRemembers(t *testing.T) {
 }
 
 func TestALaterErasureIsNotMissingPastWhatACheckRemembers(t *testing.T) {
+	testenv.Slow(t)
 	const count = maxMissing + 2
 	keys := make([]document.Key, count)
 	for i := range keys {

@@ -5,12 +5,14 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/verdict"
 )
 
 // Each wide sale is cut into as many ranges as there are scattered forgeries beneath it.
 func TestWideSalesOverScatteredForgeriesTakeBoundedWork(t *testing.T) {
+	testenv.Slow(t)
 	const forgeries, sales = 2000, 2000
 	members := []entry.HolderID{{1}, {2}}
 	c, _ := caseOf(nil)

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/mentions"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/state"
 )
 
@@ -36,6 +37,7 @@ func titleAfter(t *testing.T, transfers int) (Case, *Title) {
 
 // It is not parallel, since it measures the heap.
 func TestMoreTransfersOfAResourceTakeNoMoreMemoryToExplain(t *testing.T) {
+	testenv.Slow(t)
 	t.Setenv("TMPDIR", t.TempDir())
 	const transfers = 150_000
 	held := func(count int) int {

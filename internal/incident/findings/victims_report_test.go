@@ -7,9 +7,11 @@ import (
 
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestAFloodOfLikeForgeriesHidesNoVictim(t *testing.T) {
+	testenv.Slow(t)
 	dir := t.TempDir()
 	if err := findings.FloodedFindings(t).Write(dir); err != nil {
 		t.Fatal(err)

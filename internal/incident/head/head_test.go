@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // A history is a log. Those made by grow share their start.
@@ -79,6 +80,7 @@ func (ev *Evidence) escrow(h history) *Evidence {
 }
 
 func TestLiarsCannotCutASavedUpdateFromTheHead(t *testing.T) {
+	testenv.Slow(t)
 	found := 0
 	for seed := range uint64(300) {
 		rng := rand.New(rand.NewPCG(seed, 0))

@@ -234,6 +234,7 @@ func TestADenseBranchThatWasGivenUpCrowdsOutNoCheckpoint(t *testing.T) {
 }
 
 func TestTheQuickestWitnessesDoNotPostdateATheft(t *testing.T) {
+	testenv.Slow(t)
 	const theft, quick = 10, 19
 	a := incidenttest.Retaining(t, incidenttest.Forty(t), func(witness int) []incidenttest.Sighting {
 		if witness < quick {
@@ -251,6 +252,7 @@ func TestTheQuickestWitnessesDoNotPostdateATheft(t *testing.T) {
 }
 
 func TestATimeIsResolvedByWitnessesThatAreSlowerThanThoseWhoCannot(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	const size = 4 * segment.ChunkSize
 	witnesses := incidenttest.SlowWitnesses(t, incidenttest.NewSketch(size, size, size/2), 0)

@@ -253,6 +253,7 @@ func TestCosignersWhoseDisksTakeNoWriteDoNotPassTheRollCall(t *testing.T) {
 }
 
 func TestReplicaOnAnotherBranchThanTheWitnessesIsNotUsed(t *testing.T) {
+	testenv.Slow(t)
 	witnessed, forked := trusttest.NewLog(20, 20).Tree(20), trusttest.NewLog(20, 10).Tree(20)
 	job := Job{Replica: dialReplica(t, operator.Report{Line: []checkpoint.Tree{forked}})}
 	if err := job.awaitReplica(t.Context(), witnessed); err == nil || !strings.Contains(err.Error(), "cadastre recover") {
@@ -319,6 +320,7 @@ func TestAnotherReasonReplacesAnUpkeepsUnsignedFence(t *testing.T) {
 }
 
 func TestAnOrderThatWasSignedInPlaceIsNotSentIfNoRecordCouldFollow(t *testing.T) {
+	testenv.Slow(t)
 	job, witnesses := keyRotation(t, rules.Version, operator.Report{Rules: rules.Version, LogKeys: []sig.PublicKey{oldLogKey, newLogKey}})
 	// The next epoch drops two witnesses, so its roll call passes without them.
 	job.Edit = func(c *trust.Config) { c.Witnesses.Members, c.Witnesses.Quorum = c.Witnesses.Members[:3], 3 }

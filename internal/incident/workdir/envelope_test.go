@@ -9,6 +9,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func check(t *testing.T, err error) {
@@ -19,6 +21,7 @@ func check(t *testing.T, err error) {
 }
 
 func TestEveryFlippedBitIsHarmlessOrRefusedByName(t *testing.T) {
+	testenv.Slow(t)
 	object := map[string]any{"from": 12.0, "says": `"logic":1,"checksum":"00000000"}`}
 	for name, want := range map[string]any{SealsFile: object, AdoptedPagesFile: map[string]any{}, AlarmsFile: []any{object, object}} {
 		dir := t.TempDir()

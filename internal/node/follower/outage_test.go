@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/registry/feeds"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -128,6 +129,7 @@ func TestAFollowerInAnOutageWaitsOnlyForWhatCouldShowItBehind(t *testing.T) {
 }
 
 func TestSlowWitnessesStillKeepAFollowerFromAnOldCheckpoint(t *testing.T) {
+	testenv.Slow(t)
 	for _, other := range []time.Duration{refuses, hangs} {
 		if silences := (outage{witnesses: callLimit - time.Second, other: other, cosigned: []uint64{10, 11, 12}}).silences(t); slices.Min(silences) < time.Minute {
 			t.Errorf("it would answer after %v", silences)
@@ -143,6 +145,7 @@ func TestAFollowerThatStartsAnswersNothingWhileItWaitsForWitnessesThatHang(t *te
 }
 
 func TestAFollowerGivesFiltersInAnOutageOnlyWhileTheWitnessesVouchForIt(t *testing.T) {
+	testenv.Slow(t)
 	for name, c := range map[string]struct {
 		change func(*outage)
 		gives  bool

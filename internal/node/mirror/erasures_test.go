@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -205,6 +206,7 @@ func TestMirrorThatIsBehindDoesNotSayThatNoErasureWaits(t *testing.T) {
 
 // Its party may not exist, so nobody else could.
 func TestOrderForThePoolErasesOnlyWhatARecoverySetAside(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	_, voided, data := f.person("ann")

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
@@ -66,6 +67,7 @@ func TestMirrorAsksThoseThatItReplacedForStatements(t *testing.T) {
 
 // Retired keys may be loose, so one peer that shows their statement could have made it today.
 func TestRetiredTrusteesStatementWithholdsOnOnePeersWordAndErasesOnAQuorums(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUpFrom(t, trusttest.Founding(1, 1, 3))
 	ann, key, data := f.person("ann")

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -80,6 +81,7 @@ func (f *fixture) recoverWithout(indexes ...uint64) *verdict.Store {
 }
 
 func TestMirrorDeletesNothingUntilItHasTheRecoverysVerdicts(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	ann, key, data := f.person("ann")
@@ -124,6 +126,7 @@ func TestStatementLicensesNoErasureThatIsLoggedLater(t *testing.T) {
 }
 
 func TestStatementLicensesNoErasureThatReplacesADroppedEntry(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	ann, key, _ := f.person("ann")

@@ -42,6 +42,7 @@ func TestNoSignatureIsVerifiedUnderAMirrorsLock(t *testing.T) {
 }
 
 func TestStrangerCannotSpendARewind(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	const size = 5 * segment.TileSize
 	f := setUp(t)
@@ -75,6 +76,7 @@ func (b heldBody) Read(p []byte) (int, error) {
 }
 
 func TestFencedLogKeyUsesUpNothingThatTheRecoveryNeeds(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	const uploads = 8 // of the largest size, which fill a key's room
 	f := setUp(t)

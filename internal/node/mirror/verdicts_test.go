@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -41,6 +42,7 @@ func (f *fixture) quarantine(edit func(*trust.Record)) verdict.List {
 }
 
 func TestARecoveryIsNotCosignedUntilItsTrueVerdictsAreStored(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	list := f.quarantine(func(*trust.Record) {})
@@ -64,6 +66,7 @@ func TestARecoveryIsNotCosignedUntilItsTrueVerdictsAreStored(t *testing.T) {
 }
 
 func TestAMirrorFetchesTheVerdictsOfARecoveryThatItMissed(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	replica := httptest.NewServer(f.leader.Handler(func(sig.PublicKey) bool { return false }))
@@ -78,6 +81,7 @@ func TestAMirrorFetchesTheVerdictsOfARecoveryThatItMissed(t *testing.T) {
 }
 
 func TestLostVerdictsDoNotStopAnIdleLeader(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	list := f.quarantine(func(*trust.Record) {})
@@ -93,6 +97,7 @@ func TestLostVerdictsDoNotStopAnIdleLeader(t *testing.T) {
 }
 
 func TestVerdictsAreFetchedSoonAfterALongOutage(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	const replica = "http://127.0.0.1:1"

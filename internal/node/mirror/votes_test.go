@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/node/witness/witnesstest"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/tiles"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
@@ -177,6 +178,7 @@ func TestLateVotesCostOneCall(t *testing.T) {
 }
 
 func TestRivalWithLateVotesReplacesALostRound(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUpVoting(t)
 	f.save(logtest.Tiny(0, 0, 10)...)

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func (g *registry) raftLogHas(i int, data []byte) bool {
@@ -30,6 +31,7 @@ func (g *registry) eraseAt(holder savedChange, details entry.Document, places ..
 }
 
 func TestAReplicaThatRejoinsIsNotSentAnErasedDocument(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))
 	away := g.follower()

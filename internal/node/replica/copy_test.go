@@ -200,6 +200,7 @@ func TestOrderAndItsCopyStayLoggedOnceEachAcrossFailovers(t *testing.T) {
 }
 
 func TestOrderKeepsItsOutcomeWhenItsTrusteeIsReplaced(t *testing.T) {
+	testenv.Slow(t)
 	g := lesseeOf(newRegistry(t, 3))
 	won := g.race("Saved")
 	order := g.save(0, won.order)

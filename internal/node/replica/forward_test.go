@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/node/replica/consensus"
 	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestRequestThatLingersIsVoidOnceItsSenderHasTriedAgain(t *testing.T) {
@@ -114,6 +115,7 @@ func TestDoubtEndsOnceALaterLeaderHasSavedARound(t *testing.T) {
 }
 
 func TestFullRoundRefusesNewChangesAndStillKnowsSavedOnes(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	saved, next := g.save(0, g.fresh()), g.fresh()
 	l := g.at(0).leader.Load()

@@ -13,6 +13,7 @@ import (
 )
 
 func TestLeaderWhoseArchiveIsSlowHandsOver(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))
 	slow := g.at(g.leading())

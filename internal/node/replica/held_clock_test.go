@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/node/replica/operator"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func (g *registry) setWitnessesAhead(by time.Duration) {
@@ -63,6 +64,7 @@ func TestHoldThatANewLeaderWithASlowClockConfirmsIsInForce(t *testing.T) {
 }
 
 func TestALeaderThatWasSuspendedDatesNoHoldEarly(t *testing.T) {
+	testenv.Slow(t)
 	const slept = 3 * time.Hour
 	g := newRegistry(t, 1)
 	sale := g.sale("AS7")

@@ -16,6 +16,7 @@ import (
 )
 
 func TestOnlyLeadersBeforeTheFirstRoundAfterALeapAreWary(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))
 	next := g.fresh()

@@ -152,6 +152,7 @@ func TestUpkeepWaitsForTrusteesAndSurvivesARestart(t *testing.T) {
 }
 
 func TestLeaderIsReplacedUnderLoad(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	before := g.save(0, g.fresh())
 	g.hold(before)

@@ -21,6 +21,7 @@ func (r *running) backdate(age time.Duration) {
 
 // The witnesses hang, so the new leader has no error to go by, and its own wait for them has only begun.
 func TestLeaderElectedInAnOutageIsGivenNoChange(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))
 	change, first := g.fresh(), g.leading()

@@ -150,6 +150,7 @@ func TestRoundThatReachesWitnessesAfterTheRestWentOnIsTakenBack(t *testing.T) {
 }
 
 func TestRoundThatItsLastHolderDroppedIsTakenBack(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	d, rival := &delay{release: make(chan struct{})}, &delay{release: make(chan struct{})}
 	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond); close(rival.release) })
@@ -193,6 +194,7 @@ func TestRoundThatItsLastHolderDroppedIsTakenBack(t *testing.T) {
 }
 
 func TestHeldUpRequestsCannotSplitTheWitnesses(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	d, rival := &delay{release: make(chan struct{})}, &delay{release: make(chan struct{})}
 	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond); close(rival.release) })
@@ -219,6 +221,7 @@ func TestHeldUpRequestsCannotSplitTheWitnesses(t *testing.T) {
 }
 
 func TestOneWitnessThatSignedALostRoundIsNotLeftBehind(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	d := &delay{release: make(chan struct{}), only: "w1"}
 	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond) })
@@ -247,6 +250,7 @@ func TestOneWitnessThatSignedALostRoundIsNotLeftBehind(t *testing.T) {
 }
 
 func TestRestGoOnAtOnceSoThatALostRoundCanStrandNoWitness(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	d := &delay{release: make(chan struct{})}
 	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond) })
@@ -294,6 +298,7 @@ func TestLastSavedRoundIsTakenBackFromTheMirror(t *testing.T) {
 }
 
 func TestLostDisksFollowUpkeepThatOnlyCosignersRemember(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	saved := []savedChange{g.save(0, g.fresh())}
 	keys := []*sig.PrivateKey{logKey, testKey("second log key"), testKey("third log key")}
@@ -363,6 +368,7 @@ func TestLoneReplicaOnAnOldDiskGivesNoOldAnswer(t *testing.T) {
 }
 
 func TestReadsResumeAfterARestartWithNoWitnesses(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	saved := g.save(0, g.fresh())
 	g.silence("w1", "w2", "w3", "w4")

@@ -74,6 +74,7 @@ func (k *link) serve(l net.Listener, to string) {
 // The three replicas that hold a committed round come back empty, together. All
 // five then answer the survey, so the term does not leap.
 func TestRefusedSubmissionIsNeverSaved(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 5)
 	links, through := make([]link, 5), slices.Clone(g.peers)
 	for i := range 5 {

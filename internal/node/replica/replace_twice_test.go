@@ -8,10 +8,12 @@ import (
 
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/node/replica/operator"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // The old key has lost its place by then, and the list of replacements waits for the snapshot.
 func TestAReplacementThatIsRepeatedBeforeItIsStoredIsNotRefused(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))
 	gone := g.follower()

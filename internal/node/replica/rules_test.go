@@ -8,11 +8,13 @@ import (
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
 func TestNewRulesAreAdoptedOnlyOnceEveryReplicaKnowsThem(t *testing.T) {
+	testenv.Slow(t)
 	const old = trust.OldestWritableRules
 	if old == rules.Version {
 		t.Skip("no earlier version of the rules takes writes")

@@ -62,6 +62,7 @@ func TestQuorumThatReturnsEndsTheLookForALostRound(t *testing.T) {
 }
 
 func TestQuorumOfStaleMirrorsDoesNotHideASlowerOne(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	r := g.at(0)
 	g.hold(g.save(0, g.fresh()))

@@ -16,6 +16,7 @@ import (
 
 	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/internal/store/statesync"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -41,6 +42,7 @@ func callBy(ctx context.Context, key sig.PublicKey, method, path string) *http.R
 }
 
 func TestUnreadRepliesDoNotPileUpAtThePrivatePort(t *testing.T) {
+	testenv.Slow(t)
 	const calls = 200
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))

@@ -16,12 +16,14 @@ import (
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
 
 func TestAPackIsStreamedAndNotHeldInMemory(t *testing.T) {
+	testenv.Slow(t)
 	const count = 48 // of 1 MiB, which is more than the sockets hold
 	a := must(archive.Open(t.TempDir(), archive.Options{}))
 	defer a.Close()

@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	wt "meridian.example/cadastre/internal/node/witness/witnesstest"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
@@ -132,6 +133,7 @@ func TestFlippedBitInTheFenceIsRepaired(t *testing.T) {
 }
 
 func TestEveryoneRestartsWithExactlyAQuorum(t *testing.T) {
+	testenv.Slow(t)
 	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(40, 25, 0)))
 	wt.Start(nodes[:24]...)
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // A inMemory source stores a hash for each whole chunk, as an archive does.
@@ -259,6 +260,7 @@ func TestProofsFromAStitchedTreeVerify(t *testing.T) {
 }
 
 func TestDepartureIsExactInLogarithmicProbes(t *testing.T) {
+	testenv.Slow(t)
 	log := makeLog(3*ChunkSize + 321)
 	truth := copyOf(log)
 	for _, at := range []int{0, 1, ChunkSize - 1, ChunkSize, 100_001, len(log) - 1} {
@@ -289,6 +291,7 @@ func (s tiled) Hash(level int, index uint64) (Hash, bool) {
 }
 
 func TestDamageUnderTrueHashesIsNotTakenForTheRewrite(t *testing.T) {
+	testenv.Slow(t)
 	log := makeLog(2 * ChunkSize)
 	const head, rewritten = 2*ChunkSize - 1000, ChunkSize + 40_000
 	for _, damaged := range []int{ChunkSize, ChunkSize + 300, ChunkSize + 32_767, rewritten - 256} {

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/importer"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -18,6 +19,7 @@ import (
 
 // Registries allocate by bisection, to leave each block room to grow. Each such allocation cuts a record that the free row has.
 func TestSparseAllocationsFromAnImportedRowAreNeverRefused(t *testing.T) {
+	testenv.Slow(t)
 	r := foundRegistry(t, importer.Options{}, saved(t, "2|example|1|2|||+0000\nexample|ZZ|ipv6|2c00::|12||available|\nexample|ZA|ipv4|10.1.0.0|256|20200101|allocated|A\n")...)
 	holder := entry.ImportedHolder("A")
 	r.do(&entry.BindKeys{Bindings: []entry.Binding{{Holder: holder, Key: key("a")}}}, "trustee-0", "trustee-1", "trustee-2")

@@ -110,6 +110,7 @@ func TestNoHoldMakesReconcilingLoseARoute(t *testing.T) {
 }
 
 func TestUnsoldNumbersLoseNothingWheneverAHoldBegins(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	wide := delegatedFile("ipv4|10.0.0.0|65536|20200101|allocated|A")
 	wideSold := delegatedFile("ipv4|10.0.0.0|256|20210101|allocated|B", "ipv4|10.0.1.0|65280|20200101|allocated|A")
@@ -221,6 +222,7 @@ func TestManyNewRecordsUnderOneRowAreNoGroup(t *testing.T) {
 }
 
 func TestNoHoldPartsASuccessorFromWhatMadeWayForIt(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	route := routeObjects("10.0.0.0/24 AS9")
 	buyerBeside := delegatedFile("ipv4|10.0.0.0|256|20200101|allocated|A", "ipv4|10.0.1.0|256|20200101|allocated|B")

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/reconcile"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // answering returns the answers of an operator who gives one word for all of each kind, in pairs such as "new-id same".
@@ -80,6 +81,7 @@ func dumpOfIDs(ids, mailbox string) []string {
 }
 
 func TestAHolderFollowsTheDumpWhoeverHadItsID(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	for name, history := range map[string][]string{
 		"of a holder that left":      {"F1 F2", "- F2", "- F1", "F3 F1", "F1 F2"},

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -69,6 +70,7 @@ func routesIn(t testing.TB, f Feed) []routes.Route {
 }
 
 func TestAFeedHasARouteFromItsSigningUntilAnyOfItsNumbersMove(t *testing.T) {
+	testenv.Slow(t)
 	random, w := rand.New(rand.NewPCG(1, 2)), newWorld("10.0.0.0/29")
 	index, signed, seen := NewIndex(w.State), []routes.Route{}, 0
 	for step := range 3000 {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 const largeObjects = 4700
@@ -31,6 +32,7 @@ func largeDump(t *testing.T) string {
 }
 
 func TestAnImportThatOverflowsMemoryIsWholeOrRefused(t *testing.T) {
+	testenv.Slow(t)
 	dump, manifest := largeDump(t), filepath.Join(t.TempDir(), "manifest")
 	result, err := Options{}.Load(dump)
 	if err != nil {

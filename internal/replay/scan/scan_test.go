@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -211,6 +212,7 @@ func checkAgainstPlain(t *testing.T, s Scanner, l testLog, from uint64, room int
 }
 
 func TestStoredChunksScanAsParsedOnesDo(t *testing.T) {
+	testenv.Slow(t)
 	l := someLog()
 	stored := store(t, l.entries)
 	withSeals, voiding := newPlan(2), newPlan(3)

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -59,6 +60,7 @@ func TestACompleteArchiveAsksNoPeerAgainForAnExcusedDocument(t *testing.T) {
 
 // The request would also keep one of the server's few turns at the disk.
 func TestAHungPeerDoesNotHoldUpTheAnswerThatADocumentIsGone(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	a, keys, _ := withExcusedDocument(t)
 	ended := make(chan struct{})

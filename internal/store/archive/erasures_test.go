@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/erasure"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -97,6 +98,7 @@ func TestDocumentErasedInAdvanceStaysUntilItsEntryIsSaved(t *testing.T) {
 
 // The newest segment is checked first, so the order is read long before the enrolment.
 func TestOrderIsNotCarriedOutUntilItsHoldersEnrolmentIsRead(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	chain := founded(t)
 	var entries [][]byte

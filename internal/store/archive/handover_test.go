@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/erasure"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -126,6 +127,7 @@ func (h *handover) isWhole(m *testMirror) bool {
 
 // Operators destroy the dropped mirrors once the new ones miss nothing.
 func TestNewMirrorsThatMissNothingHaveAllThatTheOldOnesHad(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		random := rand.New(rand.NewPCG(seed, 0))

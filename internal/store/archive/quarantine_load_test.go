@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
 func TestVerdictsThatCannotBeCopiedAreNeitherEmptyNorDamaged(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	verdicts := make(verdict.List, 600_000) // too many to keep in memory
 	for i := range verdicts {

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 )
 
@@ -28,6 +29,7 @@ func occupied(t *testing.T, dir string) (bytes int64) {
 }
 
 func TestHolesInASeedsFilesTakeNoDisk(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	const hole = 64 << 20
 	seed, keys := history(t)

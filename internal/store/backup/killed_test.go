@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // killedWhilePublishing returns a target into which a killed run has moved all but the manifest.
@@ -30,6 +32,7 @@ func TestABackupKilledAsItMovesItsFilesIsNotInTheWayOfTheNext(t *testing.T) {
 }
 
 func TestClearingAKilledBackupDeletesNothingElse(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	for _, name := range []string{"notes", "log/notes", manifestName} {
 		dir, again := killedWhilePublishing(t)

@@ -12,12 +12,14 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
 func TestCheckFollowsTheRegistrarsOwnChangesOfKey(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
 	e, next, intruder := chain.Current(), trusttest.Key("next registrar"), trusttest.Key("intruder")

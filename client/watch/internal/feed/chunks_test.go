@@ -17,11 +17,13 @@ import (
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/store/archive/stored"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 )
 
 func TestWholeChunksShowWhatTilesDoAndCannotHideAChange(t *testing.T) {
+	testenv.Slow(t)
 	holder, other := entry.HolderID{1}, entry.HolderID{2}
 	bought := number.Single(number.ASN, number.From64(64496))
 	log := logtest.Tiny(0, 0, 2*segment.ChunkSize+9)

@@ -197,6 +197,7 @@ func TestWhateverIsForgedOrIrregularOrAltersWhatIsGuardedIsMarked(t *testing.T) 
 }
 
 func TestAnHonestHistoryIsMarkedOnlyAtItsRareChanges(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	changes, marks := 0, 0
 	eachHistory(t, func(t *testing.T, w *watched) {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 const fewestBad = 10 // vectors whose errors could cancel in every bin
@@ -30,6 +32,7 @@ func TestNoMixingIsWeakerThanItsProofNeeds(t *testing.T) {
 }
 
 func TestFewerThanTenCellsLeaveOneAlone(t *testing.T) {
+	testenv.Slow(t)
 	for _, m := range mixings {
 		// More rounds only give more lines to be alone on.
 		s := cellSearch{side: int32(m.side), slopes: []int32{0, 1, 2, 3}, most: fewestBad - 1}

@@ -82,6 +82,7 @@ func TestFollowerKeepsItsLogWhenItsLeaderSendsOldEntriesAgain(t *testing.T) {
 }
 
 func TestNodesWithLongerOldLogsRejoinThoseThatWentOnWithoutThem(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	g.save(70)
 	g.agree()

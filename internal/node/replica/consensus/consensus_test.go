@@ -25,6 +25,7 @@ func TestSingleReplicaSurvivesRestart(t *testing.T) {
 }
 
 func TestTwoLeadersDownForGoodLoseNothing(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	g.stop(g.save(5))
 	g.stop(g.save(5))
@@ -59,6 +60,7 @@ func TestFollowerWithEmptyDiskIsRefilledByTheSameLeader(t *testing.T) {
 }
 
 func TestDamagedDisksLoseNothing(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	random := rand.New(rand.NewPCG(1, 2))
 	for round := range 12 {
@@ -118,6 +120,7 @@ func TestAmnesiacMajorityCannotDropAPublicItem(t *testing.T) {
 }
 
 func TestReturningNodesYieldAnItemThatWasNeverPublic(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	amnesiacMajority(g, false)
 	g.save(2)

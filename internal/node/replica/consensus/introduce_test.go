@@ -9,10 +9,12 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )
 
 func TestNewReplicasThatRestartStillIntroduceThemselves(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	comeBack := g.missReplacements(3, 4)
 	g.eventually("the replacements are in a snapshot", func() bool {

@@ -39,6 +39,7 @@ func (g *testGroup) missReplacements(nodes ...int) (comeBack func()) {
 }
 
 func TestNodeThatMissedAReplacementFollowsTheNewReplica(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	comeBack := g.missReplacements(4)
 	g.eventually("the new replica leads", func() bool {
@@ -63,6 +64,7 @@ func TestNodeThatMissedReplacementsNeedsNoOldPeer(t *testing.T) {
 }
 
 func TestNodeThatMissedTheReplacementOfAllOthersFollowsThem(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	comeBack := g.missReplacements(1, 2, 3, 4)
 	comeBack()

@@ -90,6 +90,7 @@ func TestFollowerWhoseDiskHangsDoesNotStand(t *testing.T) {
 }
 
 func TestWriteThatWaitsBehindACompactionCountsAsOpen(t *testing.T) {
+	testenv.Slow(t)
 	p := newPuppet(t, 1, position{})
 	var wg sync.WaitGroup
 	defer wg.Wait()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )
 
@@ -26,6 +27,7 @@ func (g *testGroup) replace(old sig.PublicKey, next peer.Member) (err error) {
 }
 
 func TestAReplacementIsCalledDoneOnlyIfThatVeryOneWasMade(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 3)
 	g.save(1)
 	g.stop(2)
@@ -68,6 +70,7 @@ func TestAReplacementIsCalledDoneOnlyOnceARestartWouldKnowIt(t *testing.T) {
 }
 
 func TestNodeKilledBeforeItCompactedAReplacementLetsTheNewReplicaIn(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 3)
 	g.save(1)
 	g.agree()

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // thinRate is the most that a connection over a thin link carries in a second.
@@ -93,6 +95,7 @@ func TestLeaderWhoseLinksAloneAreThinLosesTheLead(t *testing.T) {
 }
 
 func TestLinksThatAreAllThinAreNoReasonToLeaveALeader(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 3)
 	g.relink(func(int, int) bool { return true })
 	g.save(1)

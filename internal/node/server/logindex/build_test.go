@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
@@ -46,6 +47,7 @@ func TestAUnionCoversExactlyItsSpans(t *testing.T) {
 }
 
 func TestColumnsNameWhatParsingDoesUnlessTheyAreDamaged(t *testing.T) {
+	testenv.Slow(t)
 	dir, random := t.TempDir(), rand.New(rand.NewPCG(5, 6))
 	entries := make([][]byte, 2*segment.ChunkSize)
 	for i := range entries {

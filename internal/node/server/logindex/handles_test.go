@@ -11,12 +11,14 @@ import (
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
 func TestSetAsideEnrolmentsAreFoundWithoutReadingAFloodOfEdits(t *testing.T) {
+	testenv.Slow(t)
 	const size, kept = 2*segment.ChunkSize + 500, 40_000
 	want := []uint64{size - 1, segment.ChunkSize + 1, segment.ChunkSize, 0}
 	log := make([][]byte, size)

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/verdict"
@@ -75,6 +76,7 @@ func edit(i int) []byte {
 }
 
 func TestSearchFindsTheSameWhateverStateItsFiltersAreIn(t *testing.T) {
+	testenv.Slow(t)
 	dir, chain := t.TempDir(), trusttest.Found(t, trusttest.Founding(5, 4, 3))
 	log, err := logstore.Open(dir+"/log", logstore.Options{})
 	logtest.Must(t, err)

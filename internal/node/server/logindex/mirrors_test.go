@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -127,6 +128,7 @@ func (r *recovered) checkHistory(t *testing.T, subject history.Subject, limit in
 }
 
 func TestANewReplicaGivesWholeHistoriesBeforeItHasTheLog(t *testing.T) {
+	testenv.Slow(t)
 	r := newRecovered(t)
 	holder := history.Subject{Holder: entry.HolderID{0, 1}}
 	stolen, err := history.ParseSubject("0.0.0.0")

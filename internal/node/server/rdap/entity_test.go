@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 type linked struct {
@@ -72,6 +73,7 @@ func TestAnEntityListsOnceTheRecordThatStandsForTwoHoldings(t *testing.T) {
 }
 
 func TestAnEntityWithLargeRecordsHasEachNetworkOnOnePage(t *testing.T) {
+	testenv.Slow(t)
 	s := serve(t, server.Limits{})
 	gamma, want := s.Member("GAMMA", "10.8.0.0/24"), []string{"10.8.0.0/24"}
 	long := strings.Repeat("x", 8000)

@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/node/server/reading"
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/node/server/whois"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
 )
 
@@ -87,6 +88,7 @@ func TestWordingChangesOnlyWithTheVersion(t *testing.T) {
 }
 
 func TestAnswerWithoutItsEpochRecordsNeedsThemInTheTrustFile(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.Sample(t)
 	web, text := protocols(t, r)
 	pending := map[string]protocol{"/ip/10.1.1.5": web, "10.1.1.5": text}

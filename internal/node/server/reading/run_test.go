@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/reading"
 	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // manyHoldings gives BETA 10.8.0.0/13 as 2,048 holdings, each with this many documents of evidence.
@@ -36,6 +37,7 @@ func manyHoldings(t *testing.T, documents int) *servertest.Registry {
 }
 
 func TestARecordOverManyHoldingsIsTheSameAtEveryAddress(t *testing.T) {
+	testenv.Slow(t)
 	for _, kind := range []entry.Kind{entry.KindHolding, entry.KindAssignment} {
 		r := manyHoldings(t, 0)
 		r.Describe("BETA", kind, "10.8.0.0/13", "netname", "WIDE")
@@ -61,6 +63,7 @@ func TestARecordOverManyHoldingsIsTheSameAtEveryAddress(t *testing.T) {
 }
 
 func TestAnObjectWhoseHoldingsAreTooManyToProveIsWholeAndNamesNoHolder(t *testing.T) {
+	testenv.Slow(t)
 	r := manyHoldings(t, 128)
 	r.Describe("BETA", entry.KindAssignment, "10.8.0.0/13", "netname", "WIDE")
 	web, _ := protocols(t, r)

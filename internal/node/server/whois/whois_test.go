@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 type service struct {
@@ -140,6 +141,7 @@ func TestFlagsChooseTheRightObjects(t *testing.T) {
 }
 
 func TestPagesNeitherSkipNorRepeat(t *testing.T) {
+	testenv.Slow(t)
 	s := serve(t, server.Limits{})
 	for i := range 20 {
 		s.Member(fmt.Sprint("M", i), fmt.Sprintf("10.%d.0.0/17", 10+i))

@@ -251,6 +251,7 @@ func TestWitnessesWhoseEveryReplyOverrunsTheUsualLimitMakeAQuorum(t *testing.T) 
 }
 
 func TestAnEpochThatDoesNotEscrowIsOpenedAndRefreshedAndGrowsNoFurther(t *testing.T) {
+	testenv.Slow(t)
 	for _, mirrors := range []int{0, 3} {
 		chain, nodes := wt.New(t, tt.Found(t, tt.Founding(4, 3, mirrors)))
 		wt.Start(nodes...)

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	wt "meridian.example/cadastre/internal/node/witness/witnesstest"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
@@ -281,6 +282,7 @@ func TestEscrowedNoteDoesNotWaitForTheWitnessesOwnVote(t *testing.T) {
 }
 
 func TestMirrorsThatWaitForVotesAreNotBlamed(t *testing.T) {
+	testenv.Slow(t)
 	w := newEscrowWorld(t)
 	w.onAdvance.Store(new(func(i int, _ gate.AdvanceRequest) bool { return i < 4 }))
 	c := w.leader(1, nil)
@@ -311,6 +313,7 @@ func TestWitnessesAreSentOnlyTheMirrorsLinesOfASavedNote(t *testing.T) {
 }
 
 func TestLostRoundWithNoTermMovesNobodyAfterAPlainElection(t *testing.T) {
+	testenv.Slow(t)
 	w := newEscrowWorld(t)
 	saved := w.save(2, w.save(1, nil, log.Tree(10)), log.Tree(10))
 	// A liar passes on the old leader's round, which bears the log's signature.

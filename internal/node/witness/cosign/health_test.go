@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	wt "meridian.example/cadastre/internal/node/witness/witnesstest"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 )
 
@@ -28,6 +29,7 @@ func TestStatusSaysWhyTheWitnessesWereNotAsked(t *testing.T) {
 }
 
 func TestWitnessesThatAreWellCountThoughTheRoundCannotAskThem(t *testing.T) {
+	testenv.Slow(t)
 	w := newEscrowWorld(t)
 	w.mirrorsDown.Store(true)
 	c := collector(t, w.chain, cosign.Options{Push: w.push, Term: 1, LogKey: tt.Key("log-1"), CopyFirst: func(checkpoint.Tree) bool { return true }})
@@ -51,6 +53,7 @@ func TestWitnessesThatAreWellCountThoughTheRoundCannotAskThem(t *testing.T) {
 }
 
 func TestAHealthCheckHidesNoFailureThatItCannotSee(t *testing.T) {
+	testenv.Slow(t)
 	w := newEscrowWorld(t)
 	w.mirrorsDown.Store(true)
 	w.onAdvance.Store(new(func(witness int, _ gate.AdvanceRequest) bool { return witness > 1 }))

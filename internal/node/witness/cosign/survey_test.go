@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/node/witness"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
@@ -60,6 +61,7 @@ func (c *crowd) relearn(t *testing.T, limit time.Duration) error {
 }
 
 func TestStartDoesNotFloodWitnessesThatCannotAnswer(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	var calls atomic.Int64
 	c := newCrowd(t, func(int, *http.Request) uint64 { calls.Add(1); return 0 })
@@ -73,6 +75,7 @@ func TestStartDoesNotFloodWitnessesThatCannotAnswer(t *testing.T) {
 }
 
 func TestStartNeedsTheLastOfABareQuorum(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	var answered sync.Map
 	var last atomic.Bool

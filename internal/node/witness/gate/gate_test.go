@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
@@ -110,6 +111,7 @@ func TestOldDiskCosignsOnlyWhatExtendsDiskAndFloor(t *testing.T) {
 
 // Whatever the log key sends, in any order, a gate signs one history only.
 func TestNoSequenceOfRequestsSignsTwoBranches(t *testing.T) {
+	testenv.Slow(t)
 	signedInAll := 0
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -132,6 +133,7 @@ func TestFalseCountOnDiskIsMended(t *testing.T) {
 }
 
 func TestQuickestPeerCannotWeakenTheCertificate(t *testing.T) {
+	testenv.Slow(t)
 	r, dir := recoverOne(t), t.TempDir()
 	r.keepVerdicts(dir)
 	liar := r.peer(func() []byte { return r.file(stripped) })

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
@@ -31,6 +32,7 @@ func TestACertificateGoesToTheAddressThatTheTrustFileGives(t *testing.T) {
 }
 
 func TestAFrozenMirrorDoesNotHoldUpACertificateThatAQuorumTook(t *testing.T) {
+	testenv.Slow(t)
 	chain := trusttest.Found(t, trusttest.Founding(4, 3, 3))
 	quick := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer quick.Close()

@@ -66,6 +66,7 @@ func TestCatchUpTakesNothingUnproven(t *testing.T) {
 }
 
 func TestLogWithHolesStillGrowsAndProves(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	entries := logtest.Tiny(0, 0, 5*chunk+600)
 	holed, root := slices.Clone(entries), logtest.Root(entries)

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 const chunk = segment.ChunkSize
@@ -76,6 +77,7 @@ func holds(t testing.TB, src Source, entries [][]byte, root merkle.Hash) {
 }
 
 func TestProofsHoldWhileTheLogGrowsAndSeals(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	dir, entries := t.TempDir(), logtest.Mixed(1, 2*chunk+777)
 	l, truth := open(t, dir), merkle.NewPyramid(0, 0, leaves(entries), nil)
@@ -113,6 +115,7 @@ func TestProofsHoldWhileTheLogGrowsAndSeals(t *testing.T) {
 }
 
 func TestDamagedTailShortensTheLogAndNeverChangesIt(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	entries := logtest.Mixed(2, 12)
 	good, root := filled(t, entries), logtest.Root(entries)
@@ -148,6 +151,7 @@ func TestCopyYieldsTheEntriesAfterDamage(t *testing.T) {
 }
 
 func TestDamagedSegmentIsNeverServedAndIsRepaired(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	entries := logtest.Mixed(4, chunk+10)
 	good, root := filled(t, entries), logtest.Root(entries)

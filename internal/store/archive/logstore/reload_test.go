@@ -34,6 +34,7 @@ func TestRepairThatMeetsAFullDiskLeavesTheLogOpen(t *testing.T) {
 }
 
 func TestLogThatFailsToLoadAgainIsLoadedOnceItCanBe(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	entries := logtest.Mixed(5, 500)
 	dir := filled(t, entries)

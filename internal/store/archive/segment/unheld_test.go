@@ -9,9 +9,11 @@ import (
 
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestAChunkThatIsWrittenBeforeItsWordsAreKnownReadsBack(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	entries, random := logtest.Mixed(1, 2*ChunkSize), rand.NewChaCha8([32]byte{})
 	for i := 0; i < ChunkSize; i += 2 {

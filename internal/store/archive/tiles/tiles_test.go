@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
@@ -42,6 +43,7 @@ func listen(t *testing.T, h http.Handler) string {
 }
 
 func TestOutsideClientAcceptsTheLog(t *testing.T) {
+	testenv.Slow(t)
 	entries := logtest.Mixed(1, 70_000) // the size of the specification's example
 	fetcher, err := torchwood.NewTileFetcher(listen(t, serve(t, entries, nil)), torchwood.WithConcurrencyLimit(8))
 	must(t, err)
