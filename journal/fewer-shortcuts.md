@@ -19,3 +19,6 @@ Nodes still answer `/archive/documents/digest`, which audits of 0.14.0 ask. Noth
 
 An audit or recovery whose only sources are nodes downloads every document each time. With real evidence, which is scans, that can outweigh the log. A directory among the sources avoids it,
 except after `--deliver`: `recover` then downloads what it must show the new replicas can reach.
+
+So a prepared operator misses the old target of 0.01 of the log after the fence, 271 MB at full size, as it did before the tokens. No test or command checks that target.
+[A later comparison](attack-recovery-0.15.md#downloading-documents-again) found the stop and the trustees' downloads unchanged, and kept the cut.

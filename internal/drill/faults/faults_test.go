@@ -9,7 +9,6 @@ import (
 	"meridian.example/cadastre/internal/drill/faults"
 	"meridian.example/cadastre/internal/drill/promises"
 	"meridian.example/cadastre/internal/testenv"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -146,7 +145,7 @@ func TestRollingRestartAndNewRulesLoseNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if report.Describe(t.Output()); report.Violations > 0 || report.FaultsByKind["new-rules"] != min(1, rules.Version-trust.OldestWritableRules) {
+	if report.Describe(t.Output()); report.Violations > 0 || report.FaultsByKind["new-rules"] != 1 {
 		t.Fatal("a promise was broken, or the rules stayed")
 	}
 }

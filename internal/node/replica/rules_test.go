@@ -16,9 +16,6 @@ import (
 func TestNewRulesAreAdoptedOnlyOnceEveryReplicaKnowsThem(t *testing.T) {
 	testenv.Slow(t)
 	const old = trust.OldestWritableRules
-	if old == rules.Version {
-		t.Skip("no earlier version of the rules takes writes")
-	}
 	g := newRegistryUnder(t, 3, old)
 	before := g.save(0, g.fresh())
 	g.stop(2)
