@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/internal/node/peer"
@@ -70,40 +71,51 @@ func TestReplacementOutlastsTheThreeReplicasThatHeldIt(t *testing.T) {
 func TestOnlyThePeerListDecidesWhereNoReplacementCanBeKnown(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
-	for name, forget := range map[string]func(*registry) (seed string){
-		"after a recovery": func(g *registry) string { return g.recoverWithout() },
-		"on a new disk, with nobody to ask": func(g *registry) string {
+	scenes := map[string]struct {
+		forget func(*registry) (seed string)
+		// asks says that the replicas hear the witnesses before the keys are tried.
+		asks bool
+	}{
+		"after a recovery": {func(g *registry) string { return g.recoverWithout() }, true},
+		"on a new disk, with nobody to ask": {func(g *registry) string {
 			g.stop(0)
 			g.stop(1)
 			g.wipe(0)
 			g.silence("w1", "w2", "w3", "w4")
 			return filepath.Join(g.dir, found.SeedDir)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newRegistry(t, 3)
-			g.hold(g.save(0, g.fresh()))
-			g.stop(2)
-			old, next := g.keys[2], testKey("newcomer")
-			swap := operator.Replacement{Old: old.Public(), New: peer.Member{Key: next.Public(), Addr: freeAddr(t)}}
-			g.eventually("the replacement is confirmed", func() bool { return g.operator(0, operatorKey).Replace(t.Context(), swap) == nil })
-			seed := forget(g)
-			isLetIn := func(key *sig.PrivateKey) bool {
-				_, err := g.operator(0, key).Report(t.Context())
-				return err == nil
-			}
-			// The intruder may have made the replacement, so the list must be able to undo it as well as to keep it.
-			for _, c := range []struct {
-				third   peer.Member
-				in, out *sig.PrivateKey
-			}{{swap.New, next, old}, {g.peers[2], old, next}} {
-				g.startAmong(0, seed, []peer.Member{g.peers[0], g.peers[1], c.third})
-				g.eventually("the listed key is let in", func() bool { return isLetIn(c.in) })
-				if isLetIn(c.out) {
+		}, false},
+	}
+	for name, scene := range scenes {
+		// The intruder may have made the replacement, so the list must be able to undo it as well as to keep it.
+		for list, isEdited := range map[string]bool{"edited": true, "old": false} {
+			t.Run(name+", with the "+list+" list", func(t *testing.T) {
+				g := newRegistry(t, 3)
+				g.hold(g.save(0, g.fresh()))
+				g.stop(2)
+				in, out := g.keys[2], testKey("newcomer")
+				swap := operator.Replacement{Old: in.Public(), New: peer.Member{Key: out.Public(), Addr: freeAddr(t)}}
+				g.eventually("the replacement is confirmed", func() bool { return g.operator(0, operatorKey).Replace(t.Context(), swap) == nil })
+				seed, peers := scene.forget(g), slices.Clone(g.peers)
+				if isEdited {
+					peers[2], in, out = swap.New, out, in
+				}
+				g.startAmong(0, seed, peers)
+				if scene.asks {
+					g.startAmong(1, seed, peers)
+					g.eventually("a leader has heard the witnesses", func() bool {
+						l := g.at(g.leading()).leader.Load()
+						return l != nil && l.proven.Load()
+					})
+				}
+				isLetIn := func(key *sig.PrivateKey) bool {
+					_, err := g.operator(0, key).Report(t.Context())
+					return err == nil
+				}
+				g.eventually("the listed key is let in", func() bool { return isLetIn(in) })
+				if isLetIn(out) {
 					t.Error("the key that the list leaves out is let in")
 				}
-				g.stop(0)
-			}
-		})
+			})
+		}
 	}
 }
