@@ -36,4 +36,4 @@ With a ruling that voids one change in the middle of the smaller history, the pe
 
 ## What remains
 
-The watch sees only what a collection found, so a unit may kill the process first. It covers the replays up to the findings, and not a later check of seals, or the writing of a seed.
+The watch sees only what a collection found, so a unit may kill the process first. It covers the replays up to the findings, and not a later check of seals, or the writing of a seed. Since [an attack](attack-memory-0.15.md), it also spares a recovery that has fenced.

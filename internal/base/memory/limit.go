@@ -7,7 +7,7 @@ import (
 )
 
 // Limit is the bytes that GOMEMLIMIT or a control group has granted this process, or 0 if neither is under the machine's own.
-// Unlike Allowed it is never a guess, and no swap adds to it.
+// Unlike Allowed it is never a guess, and somebody can raise it.
 func Limit() uint64 {
 	if Allowed() >= ofMachine() {
 		return 0
@@ -25,18 +25,26 @@ func FitCores() {
 
 func coresFor(allowed uint64) int { return int(min(max(2, allowed/(128<<20)), 1<<16)) }
 
-// Within returns a context that ends with cause once a collection finds too much in use for the process to fit in limit bytes.
-// The collector can free none of that. A limit of 0 is none.
+// Within returns a context that ends with cause once two collections in a row find too much in use for the process
+// to fit in limit bytes. A limit of 0 is none.
 func Within(ctx context.Context, limit uint64, cause error) (_ context.Context, done func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watching sync.WaitGroup
 	const program = 48 << 20 // its code, and the runtime's own tables
-	if full := limit - min(program, limit/10); limit > 0 && Live() >= full {
-		cancel(cause)
-	} else if limit > 0 {
+	full := limit - min(program, limit/10)
+	check := func() {
+		// The last collection may be long past, or have met a brief peak.
+		if runtime.GC(); Live() >= full {
+			cancel(cause)
+		}
+	}
+	if limit > 0 {
+		if Live() >= full {
+			check()
+		}
 		watching.Go(func() {
-			if awaitLiveHeap(ctx, full) {
-				cancel(cause)
+			for ctx.Err() == nil && awaitLiveHeap(ctx, full) {
+				check()
 			}
 		})
 	}

@@ -25,6 +25,9 @@ func (a *Auditor) withinMemory(ctx context.Context, entries uint64, work func(co
 	if allowed, least := cmp.Or(a.Memory, memory.Allowed()), replay.LeastMemory(entries); allowed < least {
 		return fmt.Errorf("%w: a log of %d entries needs at least %d MiB, and this process may use %d: %s", ErrMemory, entries, least>>20, allowed>>20, moreMemory)
 	}
+	if a.Purpose == ForRecovery { // writes are stopped, and would stay so for a whole second replay
+		return work(ctx)
+	}
 	limit := cmp.Or(a.Memory, memory.Limit())
 	outgrown := fmt.Errorf("%w: this log needs more than the %d MiB that this process may use, so try %d: %s", ErrMemory, limit>>20, 2*limit>>20, moreMemory)
 	ctx, done := memory.Within(ctx, limit, outgrown)

@@ -54,3 +54,26 @@ func TestAnAuditThatOutgrowsItsLimitStopsAndSaysSo(t *testing.T) {
 	})
 	runtime.GC() // or later tests would find the slice counted
 }
+
+// The last collection may be from the peak of earlier work, such as the writing of a seed.
+func TestMemoryThatIsFreeAgainStopsNoAudit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runtime.GC()
+		a := Auditor{Setup: Setup{Memory: 2*memory.Live() + 64<<20}}
+		peak := func() {
+			defer runtime.KeepAlive(make([]byte, a.Memory))
+			runtime.GC()
+		}
+		peak()
+		err := a.withinMemory(t.Context(), 1000, func(ctx context.Context) error {
+			time.Sleep(time.Minute + time.Millisecond) // between two looks of the watch
+			peak()
+			time.Sleep(time.Minute)
+			return ctx.Err()
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	runtime.GC()
+}

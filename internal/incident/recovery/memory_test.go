@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/recheck"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 )
 
@@ -22,6 +23,14 @@ func TestAMachineWithTooLittleMemoryFencesNothing(t *testing.T) {
 	s.options.Ruling, s.options.Memory = nil, tooLittleMemory()
 	if err := s.fencesNothing("GOMEMLIMIT"); !errors.Is(err, audit.ErrMemory) {
 		t.Error(err)
+	}
+}
+
+func TestARecoveryThatHasFencedIsNotStoppedByItsLimit(t *testing.T) {
+	s := start(t, history.Standard)
+	s.options.FenceAnyway, s.options.Memory = true, tooLittleMemory()
+	if outcome, err := recovery.Run(s.Context(), s.options); err != nil || outcome.Verified == nil {
+		t.Errorf("%d witnesses are fenced, and it ended with: %v", s.fenced(), err)
 	}
 }
 
