@@ -70,5 +70,5 @@ The bound would give up a promise about the state for one about time, and hand o
 
 ## Not covered
 
-The model has no admission, so find 5's test only leaves that change unsigned. Set changes by a key with a range, and such a key's place in `routing-threshold`, are modelled but not in these histories.
-How routes and reverse zones follow from records was checked only by reading: each is a field of the record that is named for exactly its prefix. The tests have one recovery, and no two changes that are drafted at once, except orders.
+The model has no admission, so find 5's test only leaves that change unsigned. A key with a range has scenes, but no random histories, for its set changes, its routes and reverse zones, and its place in `routing-threshold`.
+The scenes check the fields of records. How readers make routes and zones of those was checked only by reading. The tests have one recovery, and no two changes that are drafted at once, except orders.

@@ -28,7 +28,7 @@ func LatestRecovery(epochs []Epoch) (size uint64) {
 }
 
 // Newest is the newest version of the rules.
-const Newest = 7
+const Newest = 8
 
 // versionAt returns the version of the first recovery whose head holds this
 // entry, or the newest if there is none.

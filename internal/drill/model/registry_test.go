@@ -1,12 +1,13 @@
 package model
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 )
 
-// A registry is a live registry of 32 addresses, with its log. Its changes have signers and no bytes.
+// A registry is a live registry of 32 addresses and as many AS numbers, with its log. Its changes have signers and no bytes.
 type registry struct {
 	t      *testing.T
 	log    Log
@@ -14,7 +15,7 @@ type registry struct {
 	live   *State
 }
 
-var trustee, registrar, manager, thief, customer = Key{1}, Key{2}, Key{3}, Key{4}, Key{5}
+var trustee, registrar, manager, thief, customer, colleague, purchaser = Key{1}, Key{2}, Key{3}, Key{4}, Key{5}, Key{6}, Key{7}
 
 const (
 	addresses = 32
@@ -22,6 +23,12 @@ const (
 )
 
 func span(first, last int) Range { return Range{4, Number{15: byte(first)}, Number{15: byte(last)}} }
+
+func asSpan(first, last int) Range {
+	r := span(first, last)
+	r.Family = 1
+	return r
+}
 
 func randomSpan(r *rand.Rand) Range {
 	a, b := r.IntN(addresses), r.IntN(addresses)
@@ -33,7 +40,7 @@ func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 func found(t *testing.T, version int) *registry {
 	var each []Range
 	for i := range addresses {
-		each = append(each, span(i, i))
+		each = append(each, span(i, i), asSpan(i, i))
 	}
 	g := &registry{t: t, log: Log{Newest: version, atoms: Cut(each)}}
 	pool := Setup{Members: []Member{{Key: registrar, Roles: allRoles}}, Transfer: 1, Manage: 1}
@@ -41,6 +48,7 @@ func found(t *testing.T, version int) *registry {
 	g.live = NewState(g.log.atoms)
 	g.live.Open(g.epochs[0])
 	g.must(Change{Op: AddNumbers, Numbers: span(0, addresses-1)}, registrar)
+	g.must(Change{Op: AddNumbers, Numbers: asSpan(0, addresses-1)}, registrar)
 	return g
 }
 
@@ -82,11 +90,11 @@ func (g *registry) must(c Change, keys ...Key) uint64 {
 
 // enrol makes a holder of these numbers. Each key has every role.
 func (g *registry) enrol(numbers Range, keys ...Key) Hash {
-	c := Change{Op: Enrol, Flag: true, Setup: Setup{Transfer: 1, Manage: 1}}
+	c := Change{Op: Enrol, Flag: true, Setup: Setup{Transfer: 1, Manage: 1}, Fields: map[string]string{"handle": fmt.Sprint("HOLDER-", g.next())}}
 	for _, k := range keys {
 		c.Setup.Members = append(c.Setup.Members, Member{Key: k, Roles: allRoles})
 	}
-	holder := g.log.Entries[g.must(c, keys[0])-1].Change.ID
+	holder := g.log.Entries[g.must(c, keys[0], registrar)-1].Change.ID
 	g.must(Change{Op: Move, Holder: Pool, Buyer: holder, Numbers: numbers}, registrar, keys[0])
 	return holder
 }
@@ -114,6 +122,27 @@ func remove(holder Hash) Change {
 	return Change{Op: RemoveContact, Holder: holder, Member: Member{Key: customer}}
 }
 
-func route(holder Hash, name Range) Change {
-	return Change{Op: EditRecord, Holder: holder, Name: Name{Range: name}, Numbers: name, Fields: map[string]string{"route-as1": "max-length 32"}}
+func edit(holder Hash, name Range, field, value string) Change {
+	return Change{Op: EditRecord, Holder: holder, Name: Name{Range: name}, Numbers: name, Fields: map[string]string{field: value}}
+}
+
+func route(holder Hash, name Range) Change { return edit(holder, name, "route-as1", "max-length 32") }
+
+func customersOf(as int) Set { return SetOf(asSpan(as, as), "AS-CUSTOMERS") }
+
+// changeSet returns a set change with this action, which has one member unless it is an end.
+func changeSet(holder Hash, set Set, action string) Change {
+	c := edit(holder, set.AS, "-set", action)
+	c.Fields["-set-name"], c.Fields[FieldFor(set.Name)] = set.Name, ""
+	if action != "end" {
+		c.Fields["members-0"] = "AS64496"
+	}
+	if action == "page" {
+		c.Fields["for"] = Hash{1}.String()
+	}
+	return c
+}
+
+func demandKeys(holder Hash, keys string) Change {
+	return Change{Op: SetFields, Holder: holder, Fields: map[string]string{"routing-threshold": keys}}
 }

@@ -9,6 +9,7 @@ import (
 type Log struct {
 	Entries []Parsed
 	// Newest is the version that judges the entries in no recovery's head. Read sets it to the constant.
+	// An earlier one gives the verdicts that a recovery under that version certified.
 	Newest int
 	atoms  Atoms
 }

@@ -53,12 +53,12 @@ func TestOnlyAChangeThatHadItsSignaturesIsInapplicable(t *testing.T) {
 
 func TestAPutContactOfVersion7IsMalformedAndLeavesNoClaim(t *testing.T) {
 	g := found(t, 7)
-	g.log.Newest = Ranged
+	g.log.Newest = Newest
 	holder := g.enrol(span(0, 31), manager)
-	early, edit := g.force(put(holder, RoleEdit, Range{}), manager), g.force(route(holder, span(0, 31)), customer)
+	early, write := g.force(put(holder, RoleEdit, Range{}), manager), g.force(route(holder, span(0, 31)), customer)
 	_, q := g.recovered()
 	expect(t, q, early, ClassUnauthorized, malformed)
-	expect(t, q, edit, ClassUnauthorized, noAuthority)
+	expect(t, q, write, ClassUnauthorized, noAuthority)
 }
 
 func TestOneOrderBindsSeveralHoldersOnlyIfAllWereImported(t *testing.T) {

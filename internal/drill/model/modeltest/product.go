@@ -273,7 +273,7 @@ func epochsOf(job Job) (epochs []model.Epoch) {
 
 func expect(l *model.Log, job Job) (*model.State, model.Quarantine) {
 	judged := *l
-	judged.Newest = int(cmp.Or(job.Rules, rules.Version))
+	judged.Newest = cmp.Or(int(job.Rules), l.Newest)
 	return judged.Replay(job.Size, epochsOf(job), rulingOf(job.Pending), quarantineOf(job.Earlier))
 }
 
