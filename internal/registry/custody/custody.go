@@ -107,7 +107,7 @@ func Claim(holder, pool *state.Holder, key sig.PublicKey) (ops []entry.Op, err e
 		return nil, fmt.Errorf("%s is one of the registry's keys: give the member's own key first", key)
 	}
 	if !slices.ContainsFunc(holder.Contacts, hasKey) {
-		if err := checkKeyOutlastsClaim(holder, pool); err != nil {
+		if err := checkClaimable(holder, pool); err != nil {
 			return nil, err
 		}
 		ops = append(ops, &entry.AddContact{Holder: holder.ID, Contact: entry.Contact{Key: key, Roles: entry.AllRoles}})
@@ -118,6 +118,13 @@ func Claim(holder, pool *state.Holder, key sig.PublicKey) (ops []entry.Op, err e
 		}
 	}
 	return append(ops, &entry.SetFields{Holder: holder.ID, Fields: unmarked}), nil
+}
+
+func checkClaimable(holder, pool *state.Holder) error {
+	if holder.Handle == fields.OldDatabaseHandle {
+		return fmt.Errorf("%q is no member: `cadastre reconcile` keeps the dates of dumps there, and could not run after a claim", holder.Handle)
+	}
+	return checkKeyOutlastsClaim(holder, pool)
 }
 
 // checkKeyOutlastsClaim refuses a claim after which no lookup could find the holder by its organisation's key.

@@ -68,3 +68,18 @@ func FuzzParseFile(f *testing.F) {
 		}
 	})
 }
+
+func TestNoClaimTakesTheHolderThatKeepsTheDates(t *testing.T) {
+	pool := &state.Holder{Fields: map[string]string{fields.CustodianKeys: keeper.String()}}
+	holder := &state.Holder{ID: ward, Handle: fields.OldDatabaseHandle, Custodial: true, Contacts: []state.Contact{{Key: keeper}}}
+	if _, err := Claim(holder, pool, member.Public()); err == nil {
+		t.Error("the claim is drafted")
+	}
+	file, err := NewFile(signed(claim(t)...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if file.Check(Proven{entry.Pool: pool, ward: holder}, nil) == nil {
+		t.Error("a claim that was drafted elsewhere is approved")
+	}
+}

@@ -115,7 +115,7 @@ func (f *File) Check(proven Proven, config *trust.Config) error {
 		case !holder.Custodial:
 			return fmt.Errorf("%q is not custodial, so it cannot be claimed", holder.Handle)
 		}
-		return checkKeyOutlastsClaim(holder, pool)
+		return checkClaimable(holder, pool)
 	}
 	// A member's key that is listed as a former custodian's would no longer count as its own.
 	if !bytes.Equal(f.Changes[0].Op.(*entry.SetFields).Fields, naming(f.Key, custodians)) {

@@ -49,7 +49,7 @@ func (st standing) chosenID(h rules.Holder, inRows string) string {
 	return cmp.Or(inRows, h.Fields.Get(fields.CustodyID), h.Handle())
 }
 
-// onlyKeepsDates reports whether a holder is the one that stands for the old database. No export has it, unless it has been given numbers.
+// onlyKeepsDates reports whether a holder is the one that stands for the old database. A JSON export has it only if it has been given numbers.
 func onlyKeepsDates(s *state.State, id entry.HolderID) bool {
 	if h, _ := s.Holder(id); h.OtherRegistry() != fields.OldDatabase {
 		return false

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/reconcile"
+	"meridian.example/cadastre/rules"
 )
 
 func TestAnOldDumpBringsNothingBack(t *testing.T) {
@@ -147,5 +149,45 @@ func TestNoExportShowsTheHolderThatKeepsTheDates(t *testing.T) {
 		if got := r.export(format, everything); strings.Contains(got, "OTHER-REGISTRY") || strings.Contains(got, "dump-dates") {
 			t.Errorf("%s:\n%s", format, got)
 		}
+	}
+}
+
+func TestNumbersAtTheHolderThatKeepsTheDatesDoNotSpoilAnExport(t *testing.T) {
+	r := newCustodial(t, routesOf(2020)...)
+	r.do(&entry.Transfer{From: r.holderOf("AS2"), To: entry.ImportedHolder(fields.OldDatabaseHandle), Range: parse("AS2")}, "custodian", "registrar")
+	if got := r.export("rpsl", everything); strings.Contains(got, "OTHER-REGISTRY") {
+		t.Errorf("no import would take:\n%s", got)
+	}
+}
+
+func TestAClassInTwoFilesIsAsOldAsItWouldBeInOne(t *testing.T) {
+	const route = "route: 10.0.1.0/24\norigin: AS%d\nchanged: %d0101\n\n"
+	filesOf := func(second string) []string { return append(routesOf(2021), fmt.Sprintf(route, 1, 2015)+second) }
+	r := newCustodial(t, filesOf("")...)
+	if err := r.planAlone(filesOf(fmt.Sprintf(route, 2, 2021))...).CheckAge(); err != nil {
+		t.Errorf("a route of the newest day: %v", err)
+	}
+	if r.planAlone(filesOf(fmt.Sprintf(route, 2, 2015))...).CheckAge() == nil {
+		t.Error("a file from before a route was ended is taken")
+	}
+}
+
+func TestARunAfterARecoveryThatVoidedTheDatesKeepsThemAgain(t *testing.T) {
+	r := newCustodial(t, routesOf(2020)...)
+	first := r.tree.Size
+	steps := r.planAlone(routesOf(2021)...).Steps
+	r.take(steps)
+	var ruling rules.Ruling
+	for i, step := range steps {
+		ruling.Void = append(ruling.Void, rules.Void{Index: first + uint64(i), ID: step.ID()})
+	}
+	r.recover(ruling)
+	plan := r.planAlone(routesOf(2021)...)
+	if err := plan.CheckAge(); err != nil || len(plan.Steps) != len(steps) {
+		t.Fatalf("%v, with the steps %v", err, plan.Steps)
+	}
+	r.take(plan.Steps)
+	if r.planAlone(routesOf(2020)...).CheckAge() == nil {
+		t.Error("the old dump is taken")
 	}
 }

@@ -136,7 +136,7 @@ func (p *rpslWriter) organisations(v View) {
 		referred[r.holder] = referred[r.holder] || written && namesHolder(r) && p.org(r) == p.orgs[r.holder]
 	}
 	for id, h := range v.State.Holders() {
-		if onlyKeepsDates(v.State, id) {
+		if h.OtherRegistry() == fields.OldDatabase { // an import refuses its name, and any numbers of its are left out
 			continue
 		}
 		described := h.Fields.Get(rpsl.FieldOrganisation) != ""

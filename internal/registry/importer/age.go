@@ -23,6 +23,8 @@ type Age struct {
 	Older  int
 	// Reached is the highest Newest of this file and all that the registry followed before it.
 	Reached time.Time
+	// atNewest counts the other dated objects while the files are read, since a further file of the class may make them older.
+	atNewest int
 }
 
 // Ages are by RPSL class, since each may have a file of its own.
@@ -63,12 +65,19 @@ func (all Ages) Holder() map[string]string {
 // oldDatabase returns that holder, if the files have dates and a registry follows them.
 func (l *loader) oldDatabase() (entry.Imported, bool) {
 	if h := l.holders[fields.OldDatabaseHandle]; h != nil {
-		l.report.add(h.at, Conflict, "the id %s has a meaning of its own here; give that holder another", h.id)
+		l.checkUnreserved(h.id, h.at)
 	}
 	described := l.ages.Holder()
 	l.mark(described)
 	item := entry.Imported{What: entry.ImportHolder, Holder: entry.ImportedHolder(fields.OldDatabaseHandle), Fields: entry.NewFields(described)}
 	return item, len(l.ages) > 0
+}
+
+// checkUnreserved refuses an id or an organisation's key that would lead to that holder.
+func (l *loader) checkUnreserved(name string, at Place) {
+	if strings.EqualFold(name, fields.OldDatabaseHandle) {
+		l.report.add(at, Conflict, "the name %s has a meaning of its own here; give that holder another", name)
+	}
 }
 
 // IsOldDatabase reports whether an item is that holder, which is none of the dump's.
@@ -111,9 +120,14 @@ func (d *fileDates) addTo(all Ages) {
 	}
 	for class := range d.classes {
 		a := all[class]
-		if a.Older += d.dated - d.atNewest; d.newest.After(a.Newest) {
-			a.Newest, a.Reached = d.newest, d.newest
+		dated := a.Older + a.atNewest + d.dated
+		if d.newest.After(a.Newest) {
+			a.Newest, a.Reached, a.atNewest = d.newest, d.newest, 0
 		}
+		if d.newest.Equal(a.Newest) {
+			a.atNewest += d.atNewest
+		}
+		a.Older = dated - a.atNewest
 		all[class] = a
 	}
 }

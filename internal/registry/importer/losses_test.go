@@ -120,8 +120,11 @@ func TestOneNetworkOfAnotherSourceDoesNotMakeItsRoutesCount(t *testing.T) {
 	const dump = "inetnum: 10.0.0.0/24\nsource: OWN\n\ninetnum: 10.0.0.0/25\nsource: OPEN\n\n" +
 		"route: 10.0.0.0/24\norigin: AS1\nsource: OWN\n\nroute: 10.0.0.0/24\norigin: AS2\nsource: OPEN\n"
 	options := Options{AcceptLoss: []string{LossOtherSource}}
-	if _, err := loadWith(t, options, rows, dump); err == nil || !strings.Contains(err.Error(), "--own-source") {
-		t.Errorf("with networks of two sources: got %v", err)
+	// A name that is mistyped, or was given for a source with only routes, does not say whose the networks are.
+	for _, options.OwnSources = range [][]string{nil, {"ONW"}} {
+		if _, err := loadWith(t, options, rows, dump); err == nil || !strings.Contains(err.Error(), "--own-source") {
+			t.Errorf("with networks of two sources, and the names %q: got %v", options.OwnSources, err)
+		}
 	}
 	options.OwnSources = []string{"OWN"}
 	result, _ := contentsWith(t, options, rows, dump)

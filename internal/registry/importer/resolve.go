@@ -183,6 +183,7 @@ func (l *loader) describeHolders(holderOf func(string, Place) *holder) {
 			h.fields, h.at, seen[h] = entry.NewFields(fields), org.at, org
 			if !strings.EqualFold(org.id, h.id) { // a holder has one handle, so its identity keeps the key findable
 				h.identity = entry.ImportedOrganisation(org.id)
+				l.checkUnreserved(org.id, org.at)
 			}
 			l.report.Objects.Organisations++
 		} else if bytes.Equal(first.fields, org.fields) {

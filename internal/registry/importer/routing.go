@@ -152,9 +152,10 @@ func (l *loader) dropOtherSources(holdings []holding) {
 	if len(ofNetworks) == 1 {
 		maps.Copy(own, ofNetworks)
 	}
+	isAnswered := slices.ContainsFunc(l.options.OwnSources, func(name string) bool { return ofNetworks[unique.Make(strings.ToUpper(name))] })
 	isOther := func(s source, at Place) bool {
 		// Only the operator knows which of several is the registry's. No consent covers that, or one stray network would end every route.
-		if !own[s] && ofNetworks[s] && len(l.options.OwnSources) == 0 {
+		if !own[s] && ofNetworks[s] && !isAnswered {
 			l.report.add(at, Conflict, "the dump's networks are of several sources, so %.40q may not be the registry's own; name each that is with --own-source", s.Value())
 			delete(ofNetworks, s)
 		}
