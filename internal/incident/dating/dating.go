@@ -76,6 +76,7 @@ type Brackets struct {
 	group      trust.Group
 	last, next []Mark
 	unseen     []uint32 // for each witness that has a last, the second until which it had gone no further
+	earliest   []uint32 // the same, for those that also have a next
 	// allLater counts the witnesses that have no last, and whose next is of the first epoch.
 	allLater int
 }
@@ -95,6 +96,9 @@ func (b *Brackets) Add(marks []Mark, n int) {
 		b.last, b.unseen = append(b.last, marks[n-1]), append(b.unseen, marks[n-1].second)
 	case len(marks) > 0 && marks[0].firstEpoch:
 		b.allLater++
+	}
+	if n > 0 && n < len(marks) {
+		b.earliest = append(b.earliest, b.unseen[len(b.unseen)-1])
 	}
 }
 
@@ -162,9 +166,15 @@ func (b *Brackets) Seen(test func(time.Time) bool) (count int) {
 // Dated counts the witnesses that have a mark on the earlier side.
 func (b *Brackets) Dated() int { return len(b.last) }
 
-// UnseenUntil returns a time before which an honest witness had not cosigned the later side, or zero.
-func (b *Brackets) UnseenUntil() time.Time {
-	return timeOf(largest(b.group.Credible(), b.unseen, func(second uint32) uint32 { return second }))
+// MissedUntil returns a time before which an honest witness had not cosigned the later side, or zero. Some witnesses
+// are always down, so unless a quorum had not, it is also one before which no more than may lie can have cosigned it.
+func (b *Brackets) MissedUntil() time.Time {
+	second := func(second uint32) uint32 { return second }
+	until := largest(b.group.Credible(), b.unseen, second)
+	if len(b.earliest) >= b.group.Credible() {
+		until = min(until, smallest(b.group.Credible(), b.earliest, second))
+	}
+	return timeOf(max(until, largest(b.group.Quorum, b.unseen, second)))
 }
 
 // unsavedUntil returns a time before which the later side was not saved, or zero. The log key can show an old

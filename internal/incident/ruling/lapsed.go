@@ -48,7 +48,7 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, witnessed func() 
 			}), remark.Index)
 		}
 		if found := timingOf(op, when); found != inTime {
-			if found == perhapsLate && rules.HasLapsed(op, b.UnseenUntil()) {
+			if found == perhapsLate && rules.HasLapsed(op, b.MissedUntil()) {
 				found = late
 			}
 			timings.Set(remark.Index, found)
@@ -92,8 +92,8 @@ const (
 	// perhapsLate is a transfer around whose expiry the witnesses have thinned their checkpoints. On a quiet
 	// log the next that they retain can be days later than an honest sale, so that raises no alarm.
 	perhapsLate
-	// late is one that an honest witness had not yet seen at its expiry. A leader refuses a transfer
-	// rules.LapseMargin before then, so only an intruder or a stall that long can cause it.
+	// late is one that an honest witness had not yet seen at its expiry, while too few others can have. A leader
+	// refuses a transfer rules.LapseMargin before then, so only an intruder or a stall that long can cause it.
 	late
 )
 

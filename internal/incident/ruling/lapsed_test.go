@@ -85,3 +85,19 @@ func TestThinnedCheckpointsRaiseNoAlarmAtAnHonestSale(t *testing.T) {
 		t.Errorf("the alarm is %+v, and %d sales are only listed", c, quiet)
 	}
 }
+
+// As above, but some witnesses were down from before the sale until Monday, and so truly had not seen it at its expiry.
+func TestAnOutageAndThinnedCheckpointsRaiseNoAlarmAtAnHonestSale(t *testing.T) {
+	const friday, monday = 60, 3 * 24 * 3600
+	r, sale := salesExpiring(t, friday+uint64(rules.LapseMargin.Seconds()))
+	for down, wantAlarm := range map[int]bool{10: false, 15: false, 30: true} { // no sale is saved while 30 are down
+		up := incidenttest.Retaining(t, incidenttest.Forty(t), func(witness int) []incidenttest.Sighting {
+			return []incidenttest.Sighting{{Epoch: 1, Size: sale, Second: 1}, {Epoch: 1, Size: sale + 2, Second: monday, Adjacent: witness < down}}
+		}, func(int, *http.Request) {})
+		witnesses := up.SnapshotsFrom(0)
+		witnesses.All(t.Context())
+		if c, quiet := FirstIrregular(t.Context(), witnesses, time.Time{}, r, 0, t.TempDir()); (c != nil) != wantAlarm || c == nil && quiet != 1 {
+			t.Errorf("with %d down, the alarm is %+v, and %d sales are only listed", down, c, quiet)
+		}
+	}
+}
