@@ -13,6 +13,15 @@ import (
 // WrittenOver returns the latest entry that may have written over a change which was saved at index, or 0.
 // That entry is proven. That there is none is the replicas' word, as for any history.
 func (c *Client) WrittenOver(ctx context.Context, saved *Change, index uint64) (uint64, error) {
+	later, err := c.LaterWrite(ctx, saved, index, func(history.Item) bool { return true })
+	if later == nil {
+		return 0, err
+	}
+	return later.Index, nil
+}
+
+// LaterWrite is WrittenOver among the entries that count. It returns the entry, or nil.
+func (c *Client) LaterWrite(ctx context.Context, saved *Change, index uint64, counts func(history.Item) bool) (*history.Item, error) {
 	var subject history.Subject
 	if numbers, ofNumbers := entry.Addresses(saved.Op); ofNumbers {
 		subject.Range = numbers
@@ -22,17 +31,17 @@ func (c *Client) WrittenOver(ctx context.Context, saved *Change, index uint64) (
 	for before := uint64(history.Newest); before > index; {
 		h, err := c.History(ctx, subject, before, history.MaxLimit)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		for _, item := range h.Items {
-			isLater := item.Index > index && item.Change != nil && item.ID != saved.ID() && item.Standing != history.SetAside
+			isLater := item.Index > index && item.Change != nil && item.ID != saved.ID() && item.Standing != history.SetAside && counts(item)
 			if isLater && sameObject(&Change{Change: item.Change}, saved) && (mayUndo(item.Change.Op, saved.Op) || c.refiles(ctx, item.Change, saved.Op)) {
-				return item.Index, nil
+				return &item, nil
 			}
 		}
 		before = h.Next
 	}
-	return 0, nil
+	return nil, nil
 }
 
 // refiles reports whether a later change may give new details to the contact whose details an erasure erased.

@@ -2,10 +2,12 @@ package notice
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -13,8 +15,8 @@ import (
 
 // A Repeat is what it takes to make an undone change again. Whether that can stand, or is still wanted, is not judged.
 type Repeat struct {
-	// Index is the original's.
-	Index uint64
+	// Original is the undone change.
+	Original *Undone
 	// Ops has the operation, without documents or an expiry. A transfer has one for each range at which it fell.
 	Ops []entry.Op
 	// Set is in place of Ops for a change to an AS set, whose pages are drafted with it.
@@ -22,33 +24,29 @@ type Repeat struct {
 	// Clock is the Seq of the original's stamp, which dates a transfer. It is 0 if the original was a draft of Redraft.
 	Clock uint64
 
-	// earlier are the notice's undone changes before the original.
-	earlier []Undone
+	// earlier repeat the notice's undone changes before the original.
+	earlier []*Repeat
 	pages   inforce.Pages
+	head    uint64 // the recovery's size
 }
 
-// FollowsValue reports whether an undone change before the original gave a record's field this value.
-func (r *Repeat) FollowsValue(record entry.Name, field, value string) bool {
-	return slices.ContainsFunc(r.earlier, func(u Undone) bool {
-		op, isRecord := u.Change.Op.(*entry.RecordOp)
-		return isRecord && op.Name == record && op.Fields.Map()[field] == value
-	})
+// Follows reports whether a change that was logged after the original is meant to come before its repeat. That is
+// one since the recovery which repeats an earlier undone change, or is a transfer, such as of the numbers that were lost.
+func (r *Repeat) Follows(later history.Item) bool {
+	op := later.Change.Op
+	pageOf, _, _ := inforce.PageIn(op) // A page changes nothing until a list names it.
+	return later.Index >= r.head && (op.Code() == entry.CodeTransfer || pageOf != "" ||
+		slices.ContainsFunc(r.earlier, func(e *Repeat) bool { return e.isMadeBy(op, r.pages) }))
 }
 
-// EarlierMembers returns those that the undone changes before the original gave to the AS set of Set.
-func (r *Repeat) EarlierMembers() map[string]bool {
-	given := map[string]bool{}
-	for _, u := range r.earlier {
-		for _, edit := range inforce.SetEditsIn(u.Change.Op) {
-			if edit.Name == r.Set.Name && edit.Action != rules.SetRemove {
-				members, _ := edit.Members(r.pages) // a member on a missing page only counts as a later one
-				for _, member := range members {
-					given[member] = true
-				}
-			}
-		}
+func (r *Repeat) isMadeBy(op entry.Op, pages inforce.Pages) bool {
+	if r.Set == nil {
+		return slices.ContainsFunc(r.Ops, func(own entry.Op) bool { return reflect.DeepEqual(own, op) })
 	}
-	return given
+	return slices.ContainsFunc(inforce.SetEditsIn(op), func(edit inforce.SetEdit) bool {
+		members, complete := edit.Members(pages)
+		return complete && edit.Name == r.Set.Name && edit.Action == r.Set.Action && slices.Equal(members, r.Set.Members)
+	})
 }
 
 // A SetRepeat is a change to an AS set.
@@ -69,7 +67,12 @@ func (n *Notice) Again(index uint64) (*Repeat, error) {
 	if r == nil {
 		return nil, fmt.Errorf("entry %d %s: if you want it all the same, make it afresh with its own command", index, whyNot)
 	}
-	r.Index, r.earlier, r.pages = index, n.Undone[:at], n.pages
+	r.Original, r.pages, r.head = &n.Undone[at], n.pages, n.recovery.Record.Head.Size
+	for i := range at {
+		if earlier, _ := n.repeat(&n.Undone[i]); earlier != nil {
+			r.earlier = append(r.earlier, earlier)
+		}
+	}
 	return r, nil
 }
 

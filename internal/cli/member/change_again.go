@@ -4,15 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/bounded"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/notice"
@@ -40,7 +40,7 @@ ended it. The new change has no evidence or contact details. A transfer keeps th
 	flags.StringVar(&f.part, "part", "", "the `range` to transfer, of a transfer that was undone at several")
 	flags.BoolVar(&f.keep, "keep-assignments", false, "let a transfer take the assignments in its range along")
 	flags.BoolVar(&f.drop, "drop-assignments", false, "let a transfer drop them")
-	flags.BoolVar(&f.replace, "replace", false, "let it undo what was written since, or take from a record or contact that exists")
+	flags.BoolVar(&f.replace, "replace", false, "let it undo what was written or ended since, or take from a record or contact that exists")
 	cmd.MarkFlagsMutuallyExclusive("keep-assignments", "drop-assignments")
 	return changeCommand(cmd, f.draft)
 }
@@ -50,13 +50,12 @@ func (f *againFlags) draft(d *drafting) entry.Op {
 	if d.failToRead(err); !d.ready() {
 		return nil
 	}
-	if set := repeat.Set; set != nil {
-		if !f.replace {
-			d.fail(d.checkLaterMembers(repeat))
-		}
-		if d.err != nil {
+	if !f.replace {
+		if d.fail(d.checkLaterChanges(repeat)); d.err != nil {
 			return nil
 		}
+	}
+	if set := repeat.Set; set != nil {
 		if d.drafted, d.err = d.client.DraftSetAt(d.head, n.Holder, set.Action, set.Name, set.Members); d.err != nil {
 			return nil
 		}
@@ -75,9 +74,6 @@ func (f *againFlags) draft(d *drafting) entry.Op {
 		_, isEdit := op.Fields.Map()[rules.FieldOnlyAnEdit]
 		d.replaces = f.replace || op.IsMerge() && (isEdit || op.Name.Kind == entry.KindHolding)
 		d.keeps = op.Action == entry.CodeCreateRecord && !d.replaces
-		if !f.replace {
-			d.fail(d.checkLaterFields(repeat, op))
-		}
 		return op
 	default:
 		d.keeps, d.replaces = !f.replace, f.replace
@@ -85,44 +81,14 @@ func (f *againFlags) draft(d *drafting) entry.Op {
 	}
 }
 
-// checkLaterFields refuses to change a value in a record that was written after the original.
-// A value that an earlier undone change gave is the original's to change, as it was before.
-func (d *drafting) checkLaterFields(repeat *notice.Repeat, op *entry.RecordOp) error {
-	pieces, _, err := d.piecesOf(op)
-	given := op.Fields.Map()
-	for _, piece := range pieces {
-		for _, name := range slices.Sorted(maps.Keys(piece.Fields)) {
-			value, named := given[name]
-			if now := piece.Fields[name]; piece.Index > repeat.Index && (named || op.Replaces()) && value != now && !repeat.FollowsValue(op.Name, name, now) {
-				return fmt.Errorf("%s was written again at entry %d, and would lose %s=%.80q: if you want that, add --replace", op.Name, piece.Index, name, now)
-			}
-		}
-	}
-	return err
-}
-
-// checkLaterMembers is checkLaterFields for the members that a change to an AS set would remove.
-func (d *drafting) checkLaterMembers(repeat *notice.Repeat) error {
-	edit := repeat.Set
-	if edit.Action == rules.SetAdd {
-		return nil
-	}
-	set, err := d.client.Set(d.ctx, edit.Name)
-	if err != nil || set == nil {
+// checkLaterChanges refuses to repeat a change that a standing one has since written over, or ended.
+func (d *drafting) checkLaterChanges(repeat *notice.Repeat) error {
+	original := repeat.Original
+	later, err := d.client.LaterWrite(d.ctx, &client.Change{Change: original.Change}, original.Index, func(item history.Item) bool { return !repeat.Follows(item) })
+	if later == nil {
 		return err
 	}
-	members, _ := set.Members() // of a set that lacks a page, those that are left can still be lost
-	earlier := repeat.EarlierMembers()
-	for _, list := range set.Lists {
-		for member := range strings.FieldsSeq(list.Text) {
-			_, isMember := slices.BinarySearch(members, member)
-			_, named := slices.BinarySearch(edit.Members, member)
-			if list.Index > repeat.Index && isMember && named == (edit.Action == rules.SetRemove) && !earlier[member] {
-				return fmt.Errorf("%s would lose %s, which was listed since, at entry %d: if you want that, add --replace", edit.Name, member, list.Index)
-			}
-		}
-	}
-	return nil
+	return fmt.Errorf("entry %d came later and stands (%.300s), and this may undo it: if you want that, add --replace", later.Index, later.Says)
 }
 
 func readRepeat(d *drafting) (*notice.Notice, *notice.Repeat, error) {

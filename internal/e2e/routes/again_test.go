@@ -289,7 +289,7 @@ func TestChangeAgainUndoesNoLaterChangeUnasked(t *testing.T) {
 	s.giveVictim("10.77.0.0/22")
 	s.run("record create 10.77.0.0/25 netname=FIRST --key victim.key")
 	s.run("record create 10.77.1.0/25 netname=FIRST --key victim.key")
-	for _, set := range []string{"A", "B", "C", "D"} {
+	for _, set := range []string{"A", "B", "C", "D", "E"} {
 		s.run("route as-set replace AS64496:AS-" + set + " AS1 AS9 --key victim.key")
 	}
 	ruling := s.stealAnEditorsRole()
@@ -303,6 +303,11 @@ func TestChangeAgainUndoesNoLaterChangeUnasked(t *testing.T) {
 		{"route as-set replace AS64496:AS-B none", "route as-set add AS64496:AS-B AS3", "AS3"},
 		{"route as-set remove AS64496:AS-C AS1", "route as-set add AS64496:AS-C AS1", "AS1"},
 		{"route as-set add AS64496:AS-D AS2", "route as-set add AS64496:AS-D AS3", ""},
+		{"holder set VICTIM --publish descr descr=OLD", "holder set VICTIM --publish descr descr=NEW", "descr"},
+		{"holder set VICTIM --publish remarks remarks=OLD", "holder set VICTIM --publish descr descr=NEWER", ""},
+		{"route add 10.77.3.0/24 AS3", "route remove 10.77.3.0/24 AS3", "route-as3"},
+		{"route as-set add AS64496:AS-E AS2", "route as-set remove AS64496:AS-E AS2", "AS2"},
+		{"record create 10.77.3.0/25 netname=OLD", "record delete 10.77.3.0/25", "delete"},
 	}
 	for _, c := range cases {
 		s.run(c.fell + " --key spare.key")
@@ -336,5 +341,5 @@ func TestChangeAgainTakesNoRoleFromAContactUnasked(t *testing.T) {
 	s.Recover(0, "--source", s.Disk, "--ruling", ruling)
 	s.Serve()
 	s.run("contact add VICTIM clerk.key --roles edit,transfer --key victim.key")
-	s.refused(s.repeatsOf("VICTIM")[0]+" --key victim.key", "is a contact already")
+	s.refused(s.repeatsOf("VICTIM")[0]+" --key victim.key", "(edit,transfer)")
 }

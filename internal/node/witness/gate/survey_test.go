@@ -78,3 +78,32 @@ func TestLiarsAndTheLogKeyCannotUseUpTheTerms(t *testing.T) {
 		}
 	}
 }
+
+// One witness of forty has cosigned nothing in its epoch and has no floor, as after a wipe or a missed opening.
+func TestKnownIssueLiarsAndAWipedWitnessGetANewTreeCosignedInAnOutdatedEpoch(t *testing.T) {
+	chain := tt.Found(t, tt.Founding(40, 25, 3))
+	e, saved, invented := chain.Current(), log.Tree(10), log.Tree(20)
+	members := e.Config.Witnesses.Members
+	cosigns := func(last, floor checkpoint.Tree) bool {
+		g := gate.New(members[39].Key, chain)
+		g.Last = last
+		g.Open(floor)
+		return g.CheckGrowth(tt.Sign(e, invented).Checkpoint) == nil
+	}
+	floorWith := func(holdingInvented int) checkpoint.Tree {
+		survey := gate.Survey{}
+		for i, w := range members {
+			if survey[w.Key] = holding(e, saved); i < holdingInvented {
+				survey[w.Key] = holding(e, invented)
+			}
+		}
+		return survey.Floor(e)
+	}
+	const liars = 9
+	if cosigns(saved, floorWith(liars)) || cosigns(e.Record.Head, floorWith(liars)) {
+		t.Fatal("the liars alone lead a restarted or a wiped witness to a new tree")
+	}
+	if cosigns(e.Record.Head, checkpoint.Tree{}) && cosigns(saved, floorWith(liars+1)) {
+		t.Skip("known issue: a witness with no floor takes any first checkpoint, and with the liars makes that the floor of each that restarts")
+	}
+}
