@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
-	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/segment"
@@ -49,7 +48,7 @@ func TestGivingUpEntriesFreesNothingThatAnEarlierRecoveryQuarantined(t *testing.
 		s.log(filler)
 		holed, lost := s.lose(1)
 
-		second := audit.Auditor{Setup: audit.Setup{Chain: s.chain, Client: s.client, Sources: provenlog.Sources{Locations: []string{holed}}, Dir: t.TempDir(), Workers: 2}}
+		second := audit.Auditor{Setup: audit.Setup{Chain: s.chain, Client: s.client, Sources: fromDirectories(holed), Dir: t.TempDir(), Workers: 2}}
 		o := s.options(second, ledgers)
 		o.Ruling.GiveUp.Entries = []stitch.Span{lost}
 		_, err := recovery.Run(t.Context(), o)

@@ -102,6 +102,11 @@ func (s *site) sources() provenlog.Sources {
 	rewritten[pick(s.dice, s.logged)] = extra
 	dirs := []string{s.store(log, true), s.store(log[:1+s.IntN(len(log))], false), s.store(rewritten, false), s.store(append(log, extra), false)}
 	s.Shuffle(len(dirs), func(i, j int) { dirs[i], dirs[j] = dirs[j], dirs[i] })
+	return fromDirectories(dirs...)
+}
+
+// fromDirectories leaves out the site's mirror, which cosigns and keeps nothing.
+func fromDirectories(dirs ...string) provenlog.Sources {
 	return provenlog.Sources{Locations: dirs, SkipMirrors: []string{"mirror-0"}}
 }
 
