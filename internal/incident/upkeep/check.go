@@ -43,7 +43,7 @@ func (j *Job) rulesToName(ctx context.Context) (uint32, error) {
 	switch {
 	case err == nil:
 		j.Log.Printf("epoch %d: it adopts version %d of the rules for good. Followers, monitors, auditors and workers of releases that lack that version will STOP, "+
-			"as will such a trustee's check of a recovery: upgrade them before the trustees sign the fence", j.Chain.Current().Number+1, rules.Version)
+			"as will such a trustee's check of a recovery. Their backups would lack documents, and their mirrors would miss erasures: upgrade them all before the trustees sign the fence", j.Chain.Current().Number+1, rules.Version)
 		return rules.Version, nil
 	case j.NewestRules:
 		return 0, fmt.Errorf("no record was drafted, since version %d of the rules needs every replica upgraded and running: %w", rules.Version, err)
