@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -9,13 +10,17 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 // A market is a revival with a block that is new to the registry.
@@ -65,6 +70,24 @@ func voiding(index uint64) ruling.Draft {
 	return ruling.Draft{Void: []ruling.DraftVoid{{Index: &index}}}
 }
 
+// Version 8 of the rules takes no such order, so this revival is planted under version 7.
+const orderForSeveralHolders = "a sale by a key that an order removed, which also names a voided holder"
+
+// breakInUnderVersion7 is breakIn with a record such as 0.14.0 drafted. Two trustees have signed it, so the recovery keeps it.
+func breakInUnderVersion7(t *testing.T) (_ *scene, in *intruder.Intruder, replica string) {
+	s := generateWith(t, history.Options{Changes: history.MinChanges, Attack: history.Standard, Seed: 1, Rules: 7}).started()
+	trustees := s.options.Signatures.AtHand
+	s.draftAsEarlier(func(r *trust.Record) {
+		r.Config.Rules = 7
+		opened := must(s.history.TrueState()).Begin()
+		rules.OpenEpoch(opened, r.Effect())
+		r.StateRoot = opened.Root()
+	})
+	s.signApart(must(os.ReadFile(s.file(recovery.RecordFile))), 3, 4)
+	s.options.Signatures.AtHand = trustees[:1]
+	return breakInto(t, s)
+}
+
 // Each revived change has authority as logged, or seems to under the ruling, so only a whole replay without the ruling shows it.
 var hiddenRevivals = map[string]func(market) (ruling ruling.Draft, revived []uint64){
 	"false evidence that is logged twice": func(m market) (ruling.Draft, []uint64) {
@@ -91,7 +114,7 @@ var hiddenRevivals = map[string]func(market) (ruling ruling.Draft, revived []uin
 		allocation := m.heldBack(&entry.Transfer{From: entry.Pool, To: thief, Range: m.block}, m.registrar, m.Key("taker"))
 		return voiding(m.log(&entry.AddNumbers{Range: m.block}, m.registrar)), []uint64{m.forge(twin), m.forge(allocation)}
 	},
-	"a sale by a key that an order removed, which also names a voided holder": func(m market) (ruling.Draft, []uint64) {
+	orderForSeveralHolders: func(m market) (ruling.Draft, []uint64) {
 		owner := m.owner()
 		other, enrolment := m.enrol("other")
 		buyer, _ := m.enrol("buyer")
@@ -115,7 +138,11 @@ func TestEveryKindOfRevivalIsListedFromWhereTheRulingBegins(t *testing.T) {
 	testenv.Slow(t)
 	for name, plant := range hiddenRevivals {
 		t.Run(name, func(t *testing.T) {
-			s, in, _ := breakIn(t)
+			breaks := breakIn
+			if name == orderForSeveralHolders {
+				breaks = breakInUnderVersion7
+			}
+			s, in, _ := breaks(t)
 			_, first := s.certified()
 			s.check(in.Raw(slices.Repeat([][]byte{entry.Seal(entry.Hash{})}, replay.ChunkSize)...))
 			r := revival{scene: s, in: in, context: first.Chain.Current().Effect().Context}
