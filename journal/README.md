@@ -32,6 +32,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Judging the verdicts with a reference model](reference-model.md)
 - [Version 8 of the rules against the reference model](rules-8-model.md)
 - [No more writes in the old ways](old-ways.md)
+- [Attack on version 8 of the rules, before 0.15.0](attack-rules-0.15.md)
 
 ## Trust and evidence
 
@@ -73,6 +74,8 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Leads on audits and recoveries, followed in making 0.15.0](leads-recovery-0.15.md)
 - [Two leads about a recovery's lists](leads-rulings-0.15.md)
 - [One decision for each entry of a ruling](one-decision-for-each-entry.md)
+- [Attacking the five steps, and the end of the old ways](attack-recovery-0.15.md)
+- [An attack on rulings, cuts, lapsed sales and notices before 0.15.0](attack-rulings-0.15.md)
 
 ## Recovery's speed
 
@@ -108,6 +111,8 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [What a recovery hands on](reach-of-new-nodes.md)
 - [What can bound wide changes](wide-changes.md)
 - [Three shortcuts cut, and one kept](fewer-shortcuts.md)
+- [Attack on the memory limit and the Raft log's reserve, before 0.15.0](attack-memory-0.15.md)
+- [Keeping a replay within its memory](memory-limit.md)
 
 ## Replication and serving
 
@@ -123,6 +128,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Documents and plain HTTP](plain-http.md)
 - [Leads on nodes, followed in making 0.15.0](leads-nodes-0.15.md)
 - [Erasing from the Raft log of a full disk](raft-reserve.md)
+- [An attack on the nodes' changes of 0.15.0](attack-nodes-0.15.md)
 
 ## Members, readers and data
 
@@ -158,6 +164,10 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [`record sync` settles earlier steps, and leaves two kinds of row to a person](sync-settles-first.md)
 - [One wording for RDAP and WHOIS](wording-13.md)
 - [Attack on imports, exports and saved answers, before 0.15.0](attack-imports-0.15.md)
+- [Attack on the dates of dumps and on `--own-source`, before 0.15.0](attack-dates-0.15.md)
+- [An attack on `reconcile` and groups](attack-reconcile-0.15.md)
+- [Four doubts before 0.15.0](attack-second-0.15.md)
+- [Where the age of a dump is kept](the-age-of-a-dump.md)
 
 ## Drills
 
@@ -173,3 +183,4 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [What is tried before the fence](before-the-fence.md)
 - [What a recovery was asked for, and what was shown](intent.md)
 - [Dates from snapshots](dating.md)
+- [The checks of the promises for 0.15.0](promise-checks-0.15.md)

@@ -953,6 +953,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [restore-signs-a-forged-field](restore-signs-a-forged-field.md) | A sync signed a thief's field, which then survived the recovery |
 | [restore-stuck-around-a-nested-record](restore-stuck-around-a-nested-record.md) | A sync could not restore unlike parts around another record |
 | [returned-mirror-leaves-the-draft](returned-mirror-leaves-the-draft.md) | A draft that dropped a saved sale was signed though its mirror was back |
+| [reused-numeric-id-leads-to-a-departed-holder](reused-numeric-id-leads-to-a-departed-holder.md) | A reused numeric id led to a departed holder, or to no holder |
 | [review-list-and-upkeep-documents](review-list-and-upkeep-documents.md) | The review list drops older actions, and an upkeep keeps no documents |
 | [rival-deletes-a-listed-record](rival-deletes-a-listed-record.md) | A pruning sync deleted a listed record that the older of two late creations had saved |
 | [rival-recovery-drops-what-an-upkeep-saved](rival-recovery-drops-what-an-upkeep-saved.md) | The way past two records dropped a change that an upkeep's opening had saved |
@@ -1176,7 +1177,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [suspect-q65-false-dispute-is-taken](suspect-q65-false-dispute-is-taken.md) | A thief's dispute went into the ruling, and the recovery removed the owner's key |
 | [suspect-q66-past-alarms-miss-a-second-false-state](suspect-q66-past-alarms-miss-a-second-false-state.md) | `--past-alarms` missed a second false state (partly open) |
 | [suspect-q67-mistyped-key-locks-out](suspect-q67-mistyped-key-locks-out.md) | One mistyped digit in a key's rotation locked a holder out for good |
-| [suspect-q72-audit-passes-its-memory-limit](suspect-q72-audit-passes-its-memory-limit.md) | An audit takes more memory than its limit (open) |
+| [suspect-q72-audit-passes-its-memory-limit](suspect-q72-audit-passes-its-memory-limit.md) | An audit took more memory than its limit, and said nothing |
 | [suspect-q73-killed-audit-ignores-its-waypoint](suspect-q73-killed-audit-ignores-its-waypoint.md) | An audit that was killed after a waypoint started from entry 0 again |
 | [suspect-q99-ended-sets-fill-an-as-number](suspect-q99-ended-sets-fill-an-as-number.md) | Ended AS sets filled their AS number for good |
 | [suspect-seller-signs-away-a-route-unwarned](suspect-seller-signs-away-a-route-unwarned.md) | A seller who signed the buyer's draft was not told that its route ends |
