@@ -11,10 +11,11 @@ A model that had not written version 8 used it on the real programs, beside 0.14
 
 ## Mirrors of 0.14.0
 
-The first upgrade steps left them out. Two cannot be mended from this side, so the manual now has them.
+The first upgrade steps left them out. The manual now names them.
 
 - They escrow a put-contact's details, also when they catch up, but obey no order to erase those. They do once upgraded.
-- They refuse a list of verdicts that has `inapplicable`. Every recovery by this release can have one, even of a registry under version 7. It then stops after the fence, and finishes when they are upgraded and it is run again.
+- They refuse a list of verdicts that has `inapplicable`. Every recovery by this release can have one, even of a registry under version 7. It then stopped after the fence, and finished when they were upgraded.
+  A cosigner's status now names its rules, and the roll call before the fence counts no old mirror if the audit has such a verdict. Demanding the upgrade always would hold up recoveries that old mirrors can serve.
 
 ## Found to hold
 

@@ -230,7 +230,9 @@ func TestACheckRefusesARecordThatLacksASavedRoundWhichNineDeny(t *testing.T) {
 }
 
 // asRelease7 has nodes say, as those of release 0.7.0 do, that they read no record of version 2.
-func asRelease7(nodes ...*node) {
+func asRelease7(nodes ...*node) { sayInStatus("lines", "1", nodes...) }
+
+func sayInStatus(field, value string, nodes ...*node) {
 	for _, n := range nodes {
 		honest := *n.handler.Load()
 		intercept(func(_ *node, w http.ResponseWriter, r *http.Request) bool {
@@ -243,7 +245,7 @@ func asRelease7(nodes ...*node) {
 			if json.Unmarshal(reply.Body.Bytes(), &status) != nil {
 				return false
 			}
-			status["lines"] = []byte("1")
+			status[field] = []byte(value)
 			return json.NewEncoder(w).Encode(status) == nil
 		}, n)
 	}
@@ -260,5 +262,25 @@ func TestARecoveryLeavesTheOldKindOrIsRefusedBeforeItsFence(t *testing.T) {
 	if err := s.recover().Record.CheckWritable(); err != nil {
 		t.Error(err)
 	}
+	s.checkPlanted()
+}
+
+func TestNothingIsFencedWhileTheMirrorsWouldRefuseTheVerdicts(t *testing.T) {
+	underRuling(t, false, func(s *scene) *findings.Findings {
+		upgraded := *s.mirrors[1].handler.Load()
+		sayInStatus("rules", "0", s.mirrors[:2]...)
+		if _, err := recovery.Run(t.Context(), s.options); err == nil || !strings.Contains(err.Error(), "upgrade it") || s.fencedAgain() {
+			t.Fatalf("with no quorum of upgraded mirrors, fenced is %v: %v", s.fencedAgain(), err)
+		}
+		s.mirrors[1].serve(upgraded)
+		s.recover()
+		return must(findings.Read(s.options.Dir))
+	})
+}
+
+func TestEarlierMirrorsStopNoRecoveryWhoseVerdictsTheyRead(t *testing.T) {
+	s := start(t, history.Standard)
+	sayInStatus("rules", "0", s.mirrors...)
+	s.recover()
 	s.checkPlanted()
 }

@@ -20,7 +20,9 @@ import (
 	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // A trial tries a recovery on the running registry, before the fence. Prepare begins it, and
@@ -293,7 +295,7 @@ func (t *trial) callRoll(ctx context.Context, next *trust.Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	now := t.view.chain.Current()
-	roll := cosigners.CallRoll(ctx, t.view.client, t.view.chain, next)
+	roll := cosigners.CallRoll(ctx, t.view.client, t.view.chain, next, t.verdictRules())
 	short := roll.Witnesses.AwaitQuorum(0)
 	sameKey := func(a, b trust.Cosigner) bool { return a.Key == b.Key }
 	// The same witnesses' answers to the fence add up over runs, and no record is drafted without a quorum of those.
@@ -318,6 +320,15 @@ func (t *trial) callRoll(ctx context.Context, next *trust.Config) error {
 		t.log.Printf("WARNING: no record can be drafted until more are up, since %v", short)
 	}
 	return nil
+}
+
+// verdictRules is the version of the rules that a reader of the verdicts so far must know, or 0 if any will do.
+// Asking for the newest always would let a mirror that is slow to upgrade hold up a recovery that it could serve.
+func (t *trial) verdictRules() uint64 {
+	if live := t.held.live; live != nil && live.Findings.Classes[verdict.Inapplicable] > 0 {
+		return rules.PutVersion
+	}
+	return 0
 }
 
 // checkAddresses makes sure that quorums of the next epoch's cosigners can be called.

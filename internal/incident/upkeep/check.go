@@ -73,7 +73,7 @@ func (j *Job) rollCall(ctx context.Context, client *cosign.Client, next *trust.C
 	}
 	reached := map[string]string{}
 	maps.Copy(reached, addresses.Cosigners)
-	roll := cosigners.CallRoll(ctx, client, j.Chain, next)
+	roll := cosigners.CallRoll(ctx, client, j.Chain, next, 0)
 	for _, group := range []*cosigners.RollGroup{roll.Witnesses, roll.Mirrors} {
 		if err := group.AwaitQuorum(cosigners.Grace); err != nil {
 			return nil, nil, fmt.Errorf("start more cosigners, or correct their keys and URLs, since %w", err)

@@ -30,7 +30,8 @@ type RollGroup struct {
 }
 
 // CallRoll asks the cosigners of next, the config that is to follow the chain's newest epoch.
-func CallRoll(ctx context.Context, client *cosign.Client, chain *trust.Chain, next *trust.Config) *Roll {
+// A mirror counts only if it knows version verdictRules of the rules, without which it would refuse the record's verdicts.
+func CallRoll(ctx context.Context, client *cosign.Client, chain *trust.Chain, next *trust.Config, verdictRules uint64) *Roll {
 	now := chain.Current().Record
 	moved := chain.Addresses().Outlasting(&now.Config, next).Cosigners
 	call := func(group trust.Group, areMirrors bool) *RollGroup {
@@ -44,6 +45,8 @@ func CallRoll(ctx context.Context, client *cosign.Client, chain *trust.Chain, ne
 			switch {
 			case err == nil && status.Lines < trust.LinesV2:
 				err = errors.New("its release cannot read the next record: upgrade it")
+			case err == nil && areMirrors && status.Rules < verdictRules:
+				err = fmt.Errorf("its release cannot read this recovery's verdicts, which need version %d of the rules: upgrade it", verdictRules)
 			case err == nil && areMirrors && role != trust.Mirror:
 				err = checkIsMirror(ctx, c)
 			}

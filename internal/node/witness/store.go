@@ -24,6 +24,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -324,7 +325,7 @@ func (s *Store) Status(nonce trust.Hash) gate.Status {
 		Voted:        g.VotedNote(),
 		Escrow:       g.Escrow,
 	}
-	status.Lines = trust.Lines
+	status.Lines, status.Rules = trust.Lines, rules.Version
 	status.Signature = s.key.Sign(status.Digest(g.Chain.ID(), nonce))
 	return status
 }

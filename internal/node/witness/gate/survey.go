@@ -44,6 +44,8 @@ type Status struct {
 	// Lines is the cosigner's trust.Lines. It is not signed, so that earlier releases can
 	// check the rest. A false one can only delay a recovery.
 	Lines int `json:"lines,omitempty"`
+	// Rules is the newest version of the rules that the cosigner's release knows, and is not signed either.
+	Rules uint64 `json:"rules,omitempty"`
 	// DiskFails says that the cosigner can store nothing new. Like Lines it is not
 	// signed, and a false one does no more than silence would.
 	DiskFails bool `json:"disk_fails,omitempty"`
