@@ -280,7 +280,8 @@ func TestARepeatedRouteDoesNotGetItsDeletionRefused(t *testing.T) {
 
 func TestASetCommandUnderOldRulesNamesTheUpkeep(t *testing.T) {
 	s := newSceneUnder(t, rules.SetsVersion-1)
-	s.refused("route as-set add --key victim.key "+customers+" AS1", "cadastre operator upkeep --newest-rules")
+	// A client whose first request was slow asks again until its timeout.
+	s.refused("route as-set add --timeout 30s --key victim.key "+customers+" AS1", "cadastre operator upkeep --newest-rules")
 }
 
 // The spare key's changes fall with its role, and the victim's later ones stand.

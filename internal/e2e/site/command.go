@@ -35,7 +35,7 @@ type Reply struct {
 // Command prepares a run of cadastre, with a memory of its own.
 func (s *Site) Command(args ...string) *exec.Cmd {
 	if s.patience != 0 && slices.Contains([]string{"change", "contact", "holder", "pool", "record", "route", "transfer"}, args[0]) &&
-		!slices.Contains(args, "bundle") && !slices.Contains(args, "compare") {
+		!slices.Contains(args, "bundle") && !slices.Contains(args, "compare") && !slices.Contains(args, "--timeout") {
 		args = append(slices.Clip(args), "--timeout", s.patience.String())
 	}
 	cmd := exec.CommandContext(s.Context(), Program, args...)

@@ -60,7 +60,7 @@ func TestLaterActionsOfTheRegistrarPushNoTheftOutOfReview(t *testing.T) {
 		if size := len(f.Review) * entry.MaxFieldValue; size > room || size < room/2 || f.Review[len(f.Review)-1].Index != last {
 			t.Errorf("the findings list %d changes in %d bytes, up to entry %d", len(f.Review), size, f.Review[len(f.Review)-1].Index)
 		}
-		// All but the enrolment are the registrar's own.
+		// The registrar signed every entry, the enrolment too.
 		file, _ := os.ReadFile(filepath.Join(dir, "review.jsonl"))
 		var indexes []uint64
 		for line := range bytes.Lines(file) {
@@ -70,11 +70,11 @@ func TestLaterActionsOfTheRegistrarPushNoTheftOutOfReview(t *testing.T) {
 			}
 			indexes = append(indexes, c.Index)
 		}
-		if f.Reviewable != last || uint64(len(indexes)) != last || !slices.IsSorted(indexes) || indexes[1] != theft {
-			t.Errorf("of %d actions, the findings count %d and the file has %d", last, f.Reviewable, len(indexes))
+		if f.Reviewable != last+1 || uint64(len(indexes)) != last+1 || !slices.IsSorted(indexes) || indexes[2] != theft {
+			t.Errorf("of %d actions, the findings count %d and the file has %d", last+1, f.Reviewable, len(indexes))
 		}
 		for _, index := range []uint64{0, 1, theft, theft + 1, theft + 50, last, last + 1} {
-			if c, want := f.Reviewed(index), index != 1 && index <= last; (c != nil) != want || want && c.Index != index {
+			if c, want := f.Reviewed(index), index <= last; (c != nil) != want || want && c.Index != index {
 				t.Errorf("entry %d is under review: %t", index, c != nil)
 			}
 		}
