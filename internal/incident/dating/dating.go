@@ -177,6 +177,15 @@ func (b *Brackets) MissedUntil() time.Time {
 	return timeOf(max(until, largest(b.group.Quorum, b.unseen, second)))
 }
 
+// MissedUntilWith returns the least and the most that MissedUntil can be once some more witnesses are added.
+func (b *Brackets) MissedUntilWith(more int) (least, most time.Time) {
+	with := func(second uint32) time.Time {
+		added := slices.Repeat([]uint32{second}, more)
+		return (&Brackets{group: b.group, unseen: slices.Concat(b.unseen, added), earliest: slices.Concat(b.earliest, added)}).MissedUntil()
+	}
+	return with(0), with(math.MaxUint32)
+}
+
 // unsavedUntil returns a time before which the later side was not saved, or zero. The log key can show an old
 // checkpoint, at any time, to all the witnesses that it left out of a quorum. With the liars, they are still short of one.
 func (b *Brackets) unsavedUntil() time.Time {

@@ -78,8 +78,12 @@ func isSettled(h snapshots.Heard, b *dating.Brackets, when dating.Period, op *en
 	if b.Seen(func(at time.Time) bool { return !rules.HasLapsed(op, at) })+h.Outstanding >= credible {
 		return false
 	}
+	if timing == perhapsLate {
+		least, most := b.MissedUntilWith(h.Outstanding)
+		return rules.HasLapsed(op, least) == rules.HasLapsed(op, most)
+	}
 	joinedSince := !wentUnanswered(h) && b.Dated()+h.Outstanding < credible
-	return timing == perhapsLate || joinedSince
+	return joinedSince
 }
 
 // A timing is what the witnesses' checkpoints show of a transfer and its expiry.

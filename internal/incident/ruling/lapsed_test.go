@@ -101,3 +101,26 @@ func TestAnOutageAndThinnedCheckpointsRaiseNoAlarmAtAnHonestSale(t *testing.T) {
 		}
 	}
 }
+
+// Sixteen witnesses have answered, nine are slow, and the rest cannot be reached.
+func TestSlowWitnessesAreAwaitedJustIfTheyCouldStopOrRaiseTheAlarmAtASale(t *testing.T) {
+	const sale, friday, monday = 5, 60, 3 * 24 * 3600
+	op := &entry.Transfer{Expires: uint64(incidenttest.Dawn.Add(friday*time.Second + rules.LapseMargin).Unix())}
+	for _, c := range []struct {
+		missed, thinned int
+		settled         bool
+	}{{10, 6, false}, {9, 7, false}, {6, 10, true}, {0, 16, true}, {16, 0, true}} {
+		up := incidenttest.Retaining(t, incidenttest.Forty(t), func(witness int) []incidenttest.Sighting {
+			if witness >= c.missed+c.thinned {
+				return nil
+			}
+			return []incidenttest.Sighting{{Epoch: 1, Size: sale, Second: 1}, {Epoch: 1, Size: sale + 2, Second: monday, Adjacent: witness < c.missed}}
+		}, func(int, *http.Request) {})
+		heard := up.SnapshotsFrom(0).All(t.Context())
+		heard.Outstanding = 9
+		b := heard.Around(sale)
+		if isSettled(heard, b, b.Enclosing(), op) != c.settled {
+			t.Errorf("want %+v", c)
+		}
+	}
+}
