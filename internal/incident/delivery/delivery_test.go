@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/durable"
@@ -316,20 +318,34 @@ func TestOnlyTheNewLogKeyDeliversASeed(t *testing.T) {
 	}
 }
 
+// An idleListener gets no call, and has no socket that would keep a test's clock still.
+type idleListener struct {
+	closed <-chan struct{}
+	close  func()
+}
+
+func (l idleListener) Accept() (net.Conn, error) { <-l.closed; return nil, net.ErrClosed }
+func (l idleListener) Close() error              { l.close(); return nil }
+func (l idleListener) Addr() net.Addr            { return new(net.TCPAddr) }
+
 func TestAnAbandonedPartialSeedIsNotTakenForTheOneThatAppears(t *testing.T) {
-	l, key, _ := listen(t)
 	seed, s := filepath.Join(t.TempDir(), "seed"), someState(t, 1)
 	complete := writeSeed(t, s)
 	check(t, os.Rename(writeSeed(t, state.Empty()), seed+".partial"))
-	go func() {
-		if err := os.Rename(complete, seed); err != nil {
-			t.Error(err)
+	synctest.Test(t, func(t *testing.T) {
+		go func() {
+			time.Sleep(10 * checkEvery)
+			if err := os.Rename(complete, seed); err != nil {
+				t.Error(err)
+			}
+		}()
+		listening, closeListener := context.WithCancel(t.Context())
+		defer closeListener()
+		r := Receiver{Seed: seed, Key: logKey, LogKey: logKey, Logger: quiet}
+		loaded, err := r.Await(t.Context(), idleListener{listening.Done(), closeListener})
+		check(t, err)
+		if got := <-loaded; got == nil || got.Root() != s.Root() {
+			t.Error("the replica was not given the state of the seed that appeared")
 		}
-	}()
-	r := Receiver{Seed: seed, Key: key, LogKey: logKey, Logger: quiet}
-	loaded, err := r.Await(t.Context(), l)
-	check(t, err)
-	if got := <-loaded; got == nil || got.Root() != s.Root() {
-		t.Error("the seed's state was not loaded")
-	}
+	})
 }
