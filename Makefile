@@ -29,10 +29,11 @@ demo: build
 	bin/cadastre-drill demo
 
 PACKAGES = $(or $(patsubst meridian.example/cadastre/%,./%,$(shell $(GO) list ./...)),$(error go list found no packages))
-# Nearly every test of these packages runs a whole cluster, or a whole recovery. The slowest
-# come first, so that none ends alone. Elsewhere, testenv.Slow marks single tests.
+# Nearly every test of these packages runs a whole cluster, or a whole recovery. Elsewhere, testenv.Slow marks single tests.
 SLOW    := ./internal/drill/rehearsal ./internal/incident/recovery ./internal/drill/model/modeltest ./internal/replay/worker \
 	./internal/drill/promises ./internal/drill/simulation
+# These take longest at full size. They start first, so that none ends alone.
+LONGEST := ./internal/incident/recovery ./internal/replay ./internal/drill/rehearsal ./internal/drill/model/modeltest
 E2E      = $(filter-out ./internal/e2e/formats ./internal/e2e/manual,$(filter ./internal/e2e/%,$(PACKAGES)))
 # The fault tests limit how long a cluster may stall, and bring their own load. They run alone,
 # so that the other packages cannot starve them.
@@ -73,7 +74,7 @@ test-faults: enough-files
 # All but the fault tests and those of open bugs, at full size.
 test-slow: enough-files
 	@GOGC=400 $(GO) $(COMPILE) ./...
-	@$(GO) $(TEST) $(SLOW) $(filter-out $(SLOW) $(FAULTS) $(KNOWN),$(PACKAGES))
+	@$(GO) $(TEST) $(LONGEST) $(filter-out $(LONGEST) $(FAULTS) $(KNOWN),$(PACKAGES))
 
 # Tests hold both ends of every link, and Go raises the soft limit on files by itself.
 enough-files:

@@ -168,6 +168,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [An attack on `reconcile` and groups](attack-reconcile-0.15.md)
 - [Four doubts before 0.15.0](attack-second-0.15.md)
 - [Where the age of a dump is kept](the-age-of-a-dump.md)
+- [A second reading before 0.15.0](second-reading-0.15.md)
 
 ## Drills
 
