@@ -113,6 +113,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Three shortcuts cut, and one kept](fewer-shortcuts.md)
 - [Attack on the memory limit and the Raft log's reserve, before 0.15.0](attack-memory-0.15.md)
 - [Keeping a replay within its memory](memory-limit.md)
+- [What 0.15.0 removed, and what it costs](cost-of-0.15.md)
 
 ## Replication and serving
 
