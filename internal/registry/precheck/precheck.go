@@ -32,9 +32,9 @@ func Objection(c *client.Client, change *client.Change, loss client.Loss) error 
 	case loss.Rebinding != "":
 		return fmt.Errorf("%s: leave it out, or have the trustees sign \"contact add\" or \"contact replace\"", loss.Rebinding)
 	case loss.Overwrite != "" && keepsRoles(change.Op): // --replace at its submission would seem to take them away
-		return fmt.Errorf("%s: use \"contact grant\", or run \"contact add\" again and add --replace", loss.Overwrite)
+		return fmt.Errorf("%s: run \"contact add\" again and add --replace, or use \"contact grant\" if no range is involved", loss.Overwrite)
 	case loss.Overwrite != "" && !change.MayReplace() && change.Op.Code().AddsContact():
-		return fmt.Errorf("%s: use \"contact grant\" or \"contact details\", or add --replace", loss.Overwrite)
+		return fmt.Errorf("%s: add --replace, or use \"contact grant\" or \"contact details\" if no range is involved", loss.Overwrite)
 	case loss.Overwrite != "" && !change.MayReplace():
 		return fmt.Errorf("%s: use \"record edit\", or add --replace", loss.Overwrite)
 	case loss.Lockout != "":
