@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -128,5 +129,43 @@ func TestChangeThatALateRequestSavesGetsItsReceiptAfterARefusal(t *testing.T) {
 	}))
 	if _, err := c.Submit(t.Context(), change); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestKnownIssueALateRefusalKeepsACallAskingUntilItsTimeout(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	// The second request's refusal may overtake the first's, which excuses a third.
+	const tooMany = 4
+	r, change := aliceWrites(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var requests atomic.Int32
+	again := make(chan struct{})
+	outage := proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+		if req.URL.Path != api.PathSubmit {
+			return forward()
+		}
+		switch requests.Add(1) {
+		case 1:
+			select {
+			case <-again:
+			case <-ctx.Done():
+			}
+		case 2:
+			close(again)
+		case tooMany:
+			cancel()
+		}
+		return says(api.Result{Outcome: api.Refused, Retry: true, Reason: "no leader"})(req, forward)
+	})
+	c := must(client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{outage}, Timeout: time.Hour}))
+	defer c.Close()
+	_, err := c.Submit(ctx, change)
+	if requests.Load() >= tooMany {
+		t.Skip("known issue: the call goes on asking, though every request has ended in a refusal")
+	}
+	if client.OutcomeOf(err) != api.Refused {
+		t.Errorf("got %v, want a refusal", err)
 	}
 }

@@ -8,6 +8,7 @@ A model that had not written version 8 used it on the real programs, beside 0.14
 |---|---|---|
 | Under version 7, one put-contact that the log key alone logged made `notices` fail after the recovery. Nodes could not prove a holder's verdicts, and a trustee could not read the record's briefing. | The replay knew that such an entry is junk. Three other readers parsed it, and so built another index than the record's, or found a change with no verdict. | They go by the verdict's fault. |
 | A backup by 0.14.0 under version 8 lacks the details that a put-contact brought, and reports none missing. | It passes over an operation that it does not know. | An upgrade step. This release makes no backup under unknown rules. |
+| When `contact add` refused to alter a range, it suggested `contact grant`, which refuses too. | The advice was older than ranges. | It names `--replace` first, and `contact grant` only for a case with no range. |
 
 ## Mirrors of 0.14.0
 
@@ -29,8 +30,9 @@ The first upgrade steps left them out. The manual now names them.
 
 ## Left as it is
 
-- A holder with `routing-threshold=2` and two keys can give one a range, and then needs an order, as after a removal. Nothing warns of either.
-- When `contact add` refuses to alter a range, it suggests `contact grant` too, which refuses and names the right command.
-- Under version 7, `watch` raises its alarm at a put-contact, but calls it stale, and does not revise it after the recovery.
+- A holder with `routing-threshold=2` and two keys can give one a range, and then needs an order, as after a removal. Nothing warns of either. It is a [known issue](../KNOWN-ISSUES.md).
+- Under version 7, `watch` raises its alarm at a put-contact, but calls it stale, and does not revise it after the recovery. That is a known issue too.
 - With other seeds, three of the model's comparisons stop for reasons that are no difference from the product. One lacks two cases that it requires, and one drafts a ruling that is refused (seed 91002).
-  In the third, a held-back record order undoes a later one under versions 3 and 4 (seed 91009). That was not traced.
+  In the third, a held-back record order undoes a later one under versions 3 and 4 (seed 91009). 0.14.0 fails there in the same way.
+  The earlier order was for the pool, and the later for a holder that had the numbers in between. Those versions rank a record's orders for each holder apart, so this is the `late-order` that the rules describe.
+  It needs the later order to be logged under version 3 or 4, and [old logs](../docs/old-logs.md#what-a-recovery-can-lose-of-old-entries) now has its row. Versions 5 to 8 pass that seed, and 7 and 8 each passed 128 seeds from 91000.

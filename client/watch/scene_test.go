@@ -191,8 +191,9 @@ type scene struct {
 // newScene has run the watch once.
 func newScene(t *testing.T) *scene { return newSceneWith(t, new(mirror)) }
 
-func newSceneWith(t *testing.T, m *mirror) *scene {
-	r := servertest.New(t)
+func newSceneWith(t *testing.T, m *mirror) *scene { return newSceneOn(t, servertest.New(t), m) }
+
+func newSceneOn(t *testing.T, r *servertest.Registry, m *mirror) *scene {
 	s := &scene{Registry: r, t: t, mirror: m, client: open(t, r), name: "ALICE", options: Options{Mirrors: []string{m.serve(t, r)}, Once: true}}
 	s.alice, s.thief, s.fence = r.Member("ALICE", "10.1.0.0/16"), r.Member("THIEF", "10.2.0.0/16"), r.Member("FENCE", "10.3.0.0/16")
 	s.startAfresh()

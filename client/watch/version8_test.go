@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/rules"
 )
 
 func (s *scene) limit(name, numbers string) entry.Op {
@@ -46,4 +48,15 @@ func TestAFirstRunBelievesNoRangeThatOnlyTheRegistryLifted(t *testing.T) {
 	s.Forge(s.Change(lift, "ALICE"), s.Change(lift, "customer"))
 	s.startAfresh()
 	s.wantForeign(s.assignBy("customer", "10.1.5.0/24"))
+}
+
+func TestKnownIssueAPutContactUnderVersion7IsCalledStale(t *testing.T) {
+	s := newSceneOn(t, servertest.NewUnder(t, rules.SetsVersion), new(mirror))
+	put := s.add("customer", entry.RoleEdit)
+	put.Put = true
+	for _, e := range s.wantForeign(s.log(s.Change(put, "ALICE"))) {
+		if e.Reason == "stale-change" {
+			t.Skipf("known issue: it is neither from before a recovery nor dated ahead: %v", e)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -26,8 +27,8 @@ func TestNoCommandAltersAKeysRangeUnasked(t *testing.T) {
 	d.must("contact add ALICE x.key --range 10.1.4.0/24 --key ALICE.key --out add.change")
 	d.must("change show add.change", "only in 10.1.4.0/24")
 	d.must("change submit add.change")
-	d.refuses("contact add ALICE x.key --key ALICE.key", "only in 10.1.4.0/24", "--replace")
-	d.refuses("contact add ALICE x.key --range 10.1.0.0/16 --key ALICE.key", "--replace")
+	d.refuses("contact add ALICE x.key --key ALICE.key", "only in 10.1.4.0/24", "--replace", "if no range is involved")
+	d.refuses("contact add ALICE x.key --range 10.1.0.0/16 --key ALICE.key", "--replace", "if no range is involved")
 	d.refuses("contact grant ALICE x.key manage --key ALICE.key", "contact add --replace")
 	d.must("route add 10.1.4.0/24 AS1 --key x.key")
 	d.refuses("route add 10.1.5.0/24 AS1 --key x.key", "range")
@@ -68,4 +69,29 @@ func TestAKeyWithARangeReadsOnlyItsOwnDetails(t *testing.T) {
 	d.must(get("x", "x"))
 	d.must(get("x", "staff"))
 	d.refuses(get("staff", "x"), "limited to a range")
+}
+
+func TestKnownIssueAHolderLocksItselfOutOfItsRoutesUnwarned(t *testing.T) {
+	const byBoth = " --key ALICE.key --key colleague.key"
+	for name, command := range map[string]string{
+		"a range":   "contact add ALICE colleague.key --replace --range 10.1.4.0/24",
+		"a removal": "contact remove ALICE colleague.key",
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			d.must("contact add ALICE colleague.key --key ALICE.key")
+			d.must("holder set ALICE routing-threshold=2" + byBoth)
+			d.must("route add 10.1.5.0/24 AS1" + byBoth)
+			said, err := d.try(command + byBoth)
+			if strings.Contains(said, "routing-threshold") {
+				return
+			}
+			if err != nil {
+				t.Fatalf("it is refused for another reason:\n%s", said)
+			}
+			if _, err := d.try("route add 10.1.6.0/24 AS1" + byBoth); err != nil {
+				t.Skipf("known issue: nothing warned of this: %v", err)
+			}
+		})
+	}
 }
