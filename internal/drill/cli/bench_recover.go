@@ -87,7 +87,10 @@ func describeRehearsal(w io.Writer, r *rehearsal.Result) {
 	fmt.Fprintf(w, "  recover           %.2f s, %.1f s of CPU, peak memory %d MiB, %d MiB read from disk\n",
 		r.Phases.Recover, r.CPUSeconds, r.PeakMemory>>20, r.DiskRead>>20)
 	fmt.Fprintf(w, "  first lookup      %.2f s later\n  first update      %.2f s later\n", r.Phases.FirstLookup, r.Phases.FirstUpdate)
-	fmt.Fprintf(w, "  documents final   %.2f s from the start\n", r.DocumentsFinal)
+	if r.WritesStopped > 0 {
+		fmt.Fprintf(w, "  writes stopped    %.2f s, from the fence to that update\n", r.WritesStopped)
+	}
+	fmt.Fprintf(w, "  recover exited    %.2f s from the start, with the documents' report final\n", r.DocumentsFinal)
 	if r.DocumentsRead > 0 {
 		fmt.Fprintf(w, "  documents read    %.2f s for one copy, and nothing else\n", r.DocumentsRead)
 	}

@@ -44,9 +44,9 @@ type attempt struct {
 	usage  Usage
 	lookup *client.Answer
 	update *rules.Act
-	// updated is when the update was saved, and documents how many seconds the command ran.
-	updated   time.Time
-	documents float64
+	// fenced is when writes stopped, updated when the update was saved, and documents how many seconds the command ran.
+	fenced, updated time.Time
+	documents       float64
 }
 
 // newAttempt makes the new keys and writes down the ruling.
@@ -138,7 +138,11 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 	ended, start := make(chan error, 1), last
 	go func() {
 		defer stop()
-		process, err := r.cadastre(running, "recover", flags...)
+		process, err := r.cadastreWatched(running, func(line string) {
+			if tellsOfFence(line) {
+				a.fenced = time.Now()
+			}
+		}, "recover", flags...)
 		if err == nil {
 			a.documents = time.Since(start).Seconds()
 			a.usage.PeakMemory, a.usage.DiskRead = machine.Usage(process)
@@ -215,13 +219,20 @@ func (r *run) submitOnceWritesResume(ctx context.Context, change *client.Change)
 	}
 }
 
+// tellsOfFence reports whether a line of `cadastre recover` says that it is about to send the fence for the first time.
+func tellsOfFence(line string) bool { return strings.Contains(line, "writes stop now") }
+
 // cadastre runs one command to its end, and passes on its progress.
 func (r *run) cadastre(ctx context.Context, command string, flags ...string) (*os.ProcessState, error) {
+	return r.cadastreWatched(ctx, nil, command, flags...)
+}
+
+func (r *run) cadastreWatched(ctx context.Context, watch func(line string), command string, flags ...string) (*os.ProcessState, error) {
 	binary, err := r.cluster.Binary(ctx)
 	if err != nil {
 		return nil, err
 	}
-	output := &relay{prefix: command, log: r.Log}
+	output := &relay{prefix: command, log: r.Log, watch: watch}
 	cmd := exec.CommandContext(ctx, binary, append([]string{command}, flags...)...)
 	cmd.Stderr = output
 	err = output.failure(cmd, cmd.Run())

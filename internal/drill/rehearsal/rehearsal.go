@@ -65,6 +65,8 @@ type Options struct {
 type Result struct {
 	Changes uint64  `json:"changes"`
 	Seconds float64 `json:"seconds"`
+	// WritesStopped runs from the fence to the first update. It is left out if the fence was sent before the clock started.
+	WritesStopped float64 `json:"writes_stopped_s,omitempty"`
 	// WrongVerdicts counts every difference from what was planted, be it in a
 	// verdict, the state, a holder, a source or a document. Wrong has the first few.
 	WrongVerdicts int      `json:"wrong_verdicts"`
@@ -219,6 +221,9 @@ func (r *run) measure(ctx context.Context, a *attempt) error {
 	}
 	r.result.Phases, r.result.Usage, r.result.DocumentsFinal = a.phases, a.usage, a.documents
 	r.result.Seconds = a.phases.Recover + a.phases.FirstLookup + a.phases.FirstUpdate
+	if !a.fenced.IsZero() {
+		r.result.WritesStopped = a.updated.Sub(a.fenced).Seconds()
+	}
 	r.Log.Printf("serving again after %.2f s; comparing with what was planted", r.result.Seconds)
 	return nil
 }

@@ -95,7 +95,11 @@ func TestASecondRunStartsAfreshAndAWrongVerdictFailsIt(t *testing.T) {
 	t.Parallel()
 	o := generate(t, history.Options{Changes: history.MinChanges, Seed: 1})
 	o.AuditFirst = true
-	expectRight(t, rehearse(t, o))
+	first := rehearse(t, o)
+	expectRight(t, first)
+	if first.WritesStopped <= 0 || first.WritesStopped > first.Seconds {
+		t.Errorf("writes were stopped for %v s of a recovery of %v s", first.WritesStopped, first.Seconds)
+	}
 
 	path := filepath.Join(string(o.Dir), "expected.json")
 	file, err := os.ReadFile(path)

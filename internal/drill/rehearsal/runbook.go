@@ -143,7 +143,7 @@ func (in *incident) startRecover(ctx context.Context) error {
 
 // noteFence starts the clock of stopped writes, if the operator's command says that it is about to send the fence.
 func (in *incident) noteFence(line string) bool {
-	if !strings.Contains(line, "writes stop now") {
+	if !tellsOfFence(line) {
 		return false
 	}
 	in.fenced = time.Now()
