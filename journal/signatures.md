@@ -304,7 +304,15 @@ On Zen 3, loading field elements took 8.5% of a profile of a whole recovery. The
 of an unsigned right shift with an SSE instruction, even for a constant, and copies arrays with others. We
 believe that each switch between those and AVX costs about 100 cycles there: that fits the count of them.
 Zen 5 does not show it in the field's code. Counts now come from memory, and `beforeCopying` precedes copies
-in loops. To check a build, look in its disassembly for `movq` or `movups` beside `ymm` registers.
+in loops.
+
+One such count stayed in `multihash.climb`, and a profile on a Xeon of model 207 found it: a node of the log's tree took 261 ns, and
+55 without it. Cold recoveries of 20 million changes on 8 cores then took 7.22, 6.64 and 6.59 s, in turn with 8.39, 7.20 and 7.33. Zen 5 shows nothing.
+The `movups` that zero the stack in the same function stayed, so an SSE instruction that only reads a register costs nothing.
+
+Of the 38 functions in the program that use wide registers, two others write one with SSE, and both run once.
+`TestNoSSEInstructionWritesARegisterAmongWideVectors` reads the compiler's listing, and so needs no Intel core. It cannot see a
+plain function that is called while the upper bits are in use, for which there is `beforeCopying`.
 
 ### The search
 

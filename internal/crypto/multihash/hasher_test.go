@@ -112,3 +112,12 @@ func BenchmarkSum256(b *testing.B) {
 	}
 	each("node", func() { h.Root(sums) })
 }
+
+func BenchmarkRoot(b *testing.B) {
+	var h Hasher
+	leaves := make([][32]byte, 2048)
+	for b.Loop() {
+		h.Root(leaves)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(leaves)), "ns/node")
+}

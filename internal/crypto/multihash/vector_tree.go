@@ -52,8 +52,10 @@ func (w *vectorWorkspace) climb(roots *state, nodes [][32]byte, stride, levels i
 	}
 	// The prefix moves every word along by a byte, and the last byte into a second block.
 	before := archsimd.BroadcastInt32x16(int32(nodePrefix[0]))
+	// An unsigned ShiftAllRight gets its count by an SSE instruction, which among these stalls Intel's cores.
+	oneByte := archsimd.BroadcastUint32x16(8)
 	for i := range children {
-		w.schedule[i] = children[i].AsUint32x16().ShiftAllRight(8).AsInt32x16().Or(before.ShiftAllLeft(24))
+		w.schedule[i] = children[i].AsUint32x16().ShiftRight(oneByte).AsInt32x16().Or(before.ShiftAllLeft(24))
 		before = children[i]
 	}
 	w.compress(&w.state, &w.initial)
