@@ -106,6 +106,16 @@ func (l lateWrite) mayLand() bool {
 	case <-l.silent():
 		return true
 	}
+	return l.isUnrefused()
+}
+
+// isUnrefused is mayLand without the wait.
+func (l lateWrite) isUnrefused() bool {
+	select {
+	case <-l.ended:
+	default:
+		return true
+	}
 	if l.err != nil {
 		return !changedNothing(l.err)
 	}

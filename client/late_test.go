@@ -132,7 +132,7 @@ func TestChangeThatALateRequestSavesGetsItsReceiptAfterARefusal(t *testing.T) {
 	}
 }
 
-func TestKnownIssueALateRefusalKeepsACallAskingUntilItsTimeout(t *testing.T) {
+func TestALateRefusalEndsACallsDoubt(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
 	// The second request's refusal may overtake the first's, which excuses a third.
@@ -163,7 +163,7 @@ func TestKnownIssueALateRefusalKeepsACallAskingUntilItsTimeout(t *testing.T) {
 	defer c.Close()
 	_, err := c.Submit(ctx, change)
 	if requests.Load() >= tooMany {
-		t.Skip("known issue: the call goes on asking, though every request has ended in a refusal")
+		t.Fatal("the call goes on asking, though every request has ended in a refusal")
 	}
 	if client.OutcomeOf(err) != api.Refused {
 		t.Errorf("got %v, want a refusal", err)

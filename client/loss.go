@@ -28,11 +28,14 @@ type Loss struct {
 	Rebinding string
 	// Lockout says on which keys a holder's management would depend, though they are not known to work.
 	Lockout string
+	// Unroutable says that a holder would be left with fewer keys than it demands for routing, though the
+	// signers are enough to mend that first. Where they are not, as when a key is lost, Routing says it.
+	Unroutable string
 }
 
 // Warnings puts all but the count of assignments into words.
 func (l Loss) Warnings() []string {
-	warnings := append(slices.Clone(l.Routing), l.DescribeUnseen(), l.Overwrite, l.Rebinding, l.Lockout)
+	warnings := append(slices.Clone(l.Routing), l.DescribeUnseen(), l.Overwrite, l.Rebinding, l.Lockout, l.Unroutable)
 	return slices.DeleteFunc(warnings, func(warning string) bool { return warning == "" })
 }
 

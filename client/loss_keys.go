@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -65,6 +66,7 @@ func (o *outlook) ofContactOp(ctx context.Context, i int) (loss Loss, _ error) {
 	if op, ok := change.Op.(*entry.AddContact); ok {
 		loss.Overwrite = overwriteOf(t.Contact(holder.ID, op.Contact.Key), op)
 	}
+	routers := t.routers(holder.ID)
 	if loss.Lockout = o.lockout(ctx, i, holder, t); loss.Lockout == "" && o.byHolder[holder.ID][0] < i {
 		// The leader may refuse the earlier changes, and save this one.
 		alone := newTrial()
@@ -73,7 +75,27 @@ func (o *outlook) ofContactOp(ctx context.Context, i int) (loss Loss, _ error) {
 			loss.Lockout = "unless the bundle's earlier changes are submitted and saved first, " + loss.Lockout
 		}
 	}
+	need, _ := routes.ParseThreshold(holder.Fields[routes.FieldThreshold]) // the leader admits no other
+	if left := len(t.routers(holder.ID)); need > 1 && left < need && left < len(routers) {
+		harm := fmt.Sprintf("%q would have %d key(s) for all its numbers, and a %s of %d, so only an order could change its routes or add a key",
+			holder.Handle, left, routes.FieldThreshold, need)
+		if unsigned := without(routers, signers.Of(change.Change)); len(routers)-len(unsigned) >= need {
+			loss.Unroutable = harm
+		} else {
+			loss.Routing = append(loss.Routing, harm)
+		}
+	}
 	return loss, nil
+}
+
+// routers returns the keys that count towards a holder's demand at all of its numbers.
+func (t *trial) routers(id entry.HolderID) (keys []sig.PublicKey) {
+	for key, c := range t.Contacts(id) {
+		if c.Roles != 0 && c.Range.IsZero() {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // overwriteOf says how adding a key that is a contact already would leave it otherwise than its signers may think, or returns "".

@@ -57,7 +57,9 @@ func newWrite(change *Change, result *Result) *write {
 
 func (w *write) settled() bool { return *w.result != Result{} }
 
-func (w *write) mayHaveLanded() bool { return w.doubt || len(w.late) > 0 }
+func (w *write) mayHaveLanded() bool {
+	return w.doubt || slices.ContainsFunc(w.late, lateWrite.isUnrefused)
+}
 
 // send gives every write a result.
 func (s *sender) send(ctx context.Context, writes []*write) {

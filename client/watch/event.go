@@ -27,11 +27,12 @@ type Event struct {
 	Signers []sig.PublicKey `json:"signers,omitempty"`
 	// Foreign means that the change is not shown to be the holder's own, and Reason says why:
 	//
-	//	unknown-key     no key that counts signed it
-	//	too-few-keys    too few did, of those with the role and range that it needs, or for the holder's routing-threshold
-	//	stale-change    it was signed before a recovery, or is dated ahead of the log
-	//	another-holder  it is another holder's change to the watched numbers
-	//	sold-numbers    the same, at numbers that the holder's keys or the trustees signed away
+	//	unknown-key        no key that counts signed it
+	//	too-few-keys       too few did, of those with the role and range that it needs, or for the holder's routing-threshold
+	//	stale-change       it was signed before a recovery, or is dated ahead of the log
+	//	unknown-operation  the registry's rules do not have it, so it has no effect
+	//	another-holder     it is another holder's change to the watched numbers
+	//	sold-numbers       the same, at numbers that the holder's keys or the trustees signed away
 	Foreign bool   `json:"foreign,omitempty"`
 	Reason  string `json:"reason,omitempty"`
 	// Confirm is set on every order, and on each of the holder's changes but the everyday ones that docs/watching.md lists, whoever
@@ -96,6 +97,8 @@ func (e Event) String() string {
 		line("NOT signed by enough of the holder's contacts with the role that it needs, inside any range that they have, or by as many as the holder demands")
 	case doubt == filter.StaleChange:
 		line("NOT a change that the holder could still make: it was signed before a recovery, or is dated ahead of the log")
+	case doubt == filter.UnknownOperation:
+		line("NOT a change that the registry's rules know: it has no effect, and only an intruder can have logged it")
 	case doubt == filter.AnotherHolder:
 		line("NOT the holder's change, though the numbers are the holder's")
 	case doubt == filter.SoldNumbers:

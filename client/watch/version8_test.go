@@ -50,13 +50,13 @@ func TestAFirstRunBelievesNoRangeThatOnlyTheRegistryLifted(t *testing.T) {
 	s.wantForeign(s.assignBy("customer", "10.1.5.0/24"))
 }
 
-func TestKnownIssueAPutContactUnderVersion7IsCalledStale(t *testing.T) {
+func TestAPutContactUnderVersion7IsCalledUnknown(t *testing.T) {
 	s := newSceneOn(t, servertest.NewUnder(t, rules.SetsVersion), new(mirror))
 	put := s.add("customer", entry.RoleEdit)
 	put.Put = true
 	for _, e := range s.wantForeign(s.log(s.Change(put, "ALICE"))) {
-		if e.Reason == "stale-change" {
-			t.Skipf("known issue: it is neither from before a recovery nor dated ahead: %v", e)
+		if e.Reason != "unknown-operation" {
+			t.Errorf("the reason is %q: %v", e.Reason, e)
 		}
 	}
 }

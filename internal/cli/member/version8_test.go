@@ -71,27 +71,20 @@ func TestAKeyWithARangeReadsOnlyItsOwnDetails(t *testing.T) {
 	d.refuses(get("staff", "x"), "limited to a range")
 }
 
-func TestKnownIssueAHolderLocksItselfOutOfItsRoutesUnwarned(t *testing.T) {
+func TestAHolderDoesNotLockItselfOutOfItsRoutes(t *testing.T) {
 	const byBoth = " --key ALICE.key --key colleague.key"
-	for name, command := range map[string]string{
-		"a range":   "contact add ALICE colleague.key --replace --range 10.1.4.0/24",
-		"a removal": "contact remove ALICE colleague.key",
-	} {
-		t.Run(name, func(t *testing.T) {
-			d := newDesk(t)
-			d.must("contact add ALICE colleague.key --key ALICE.key")
-			d.must("holder set ALICE routing-threshold=2" + byBoth)
-			d.must("route add 10.1.5.0/24 AS1" + byBoth)
-			said, err := d.try(command + byBoth)
-			if strings.Contains(said, "routing-threshold") {
-				return
-			}
-			if err != nil {
-				t.Fatalf("it is refused for another reason:\n%s", said)
-			}
-			if _, err := d.try("route add 10.1.6.0/24 AS1" + byBoth); err != nil {
-				t.Skipf("known issue: nothing warned of this: %v", err)
-			}
-		})
+	d := newDesk(t)
+	d.must("contact add ALICE colleague.key --key ALICE.key")
+	d.must("holder set ALICE routing-threshold=2" + byBoth)
+	for _, command := range []string{"contact add ALICE colleague.key --replace --range 10.1.4.0/24", "contact remove ALICE colleague.key"} {
+		if said, err := d.try(command + byBoth); err == nil || !strings.Contains(said, "routing-threshold") {
+			t.Errorf("%s is not refused for the threshold: %v\n%s", command, err, said)
+		}
+	}
+	d.must("route add 10.1.5.0/24 AS1" + byBoth)
+
+	// A key that is lost or stolen must be removable at once.
+	if said, err := d.try("contact remove ALICE colleague.key --key ALICE.key"); err != nil || !strings.Contains(said, "routing-threshold") {
+		t.Errorf("a removal by one key is refused, or silent: %v\n%s", err, said)
 	}
 }

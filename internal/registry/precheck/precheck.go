@@ -39,6 +39,8 @@ func Objection(c *client.Client, change *client.Change, loss client.Loss) error 
 		return fmt.Errorf("%s: use \"record edit\", or add --replace", loss.Overwrite)
 	case loss.Lockout != "":
 		return fmt.Errorf("%s: have the managers who stay sign this change too, with another --key or by way of --out", loss.Lockout)
+	case loss.Unroutable != "":
+		return fmt.Errorf("%s: first add another key, or lower the threshold with \"holder set\"", loss.Unroutable)
 	}
 	op, ok := change.Op.(*entry.Transfer)
 	if ok && op.KeepAssignments && change.Keeps && loss.Assignments > 0 {

@@ -41,10 +41,11 @@ type Doubt string
 
 // The doubts. A change with none is signed by enough keys that count.
 const (
-	UnknownKey    Doubt = "unknown-key"
-	TooFewKeys    Doubt = "too-few-keys"
-	StaleChange   Doubt = "stale-change"
-	AnotherHolder Doubt = "another-holder"
+	UnknownKey       Doubt = "unknown-key"
+	TooFewKeys       Doubt = "too-few-keys"
+	StaleChange      Doubt = "stale-change"
+	UnknownOperation Doubt = "unknown-operation"
+	AnotherHolder    Doubt = "another-holder"
 	// SoldNumbers is AnotherHolder, at numbers that are all in Sold.
 	SoldNumbers Doubt = "sold-numbers"
 )
@@ -190,6 +191,8 @@ func (f *Filter) markNamed(epochs []rules.Epoch, e *Entry) *Mark {
 		m.Doubt = UnknownKey
 	case !signed, ownKeyring{f.Holder, c}.lacksDemandedKeys(change.Op, m.Signers, s):
 		m.Doubt = TooFewKeys
+	case !s.known:
+		m.Doubt = UnknownOperation
 	case !s.current:
 		m.Doubt = StaleChange
 	}

@@ -15,6 +15,8 @@ type step struct {
 	stamp, leaves entry.Stamp
 	// current says that it has the context of its epoch, an operation that those rules have, and is not dated ahead of the log.
 	current bool
+	// known says that the rules of its epoch have its operation.
+	known bool
 	// trustees says that a quorum of them signed it, not counting keys that were ruled stolen.
 	trustees bool
 	// ranked says that orders have their rank in its epoch, and adopted is the stamp that one must then exceed.
@@ -32,8 +34,10 @@ func newStep(epochs []rules.Epoch, index uint64, change *entry.Change, signers [
 	s := &step{
 		index: index, stamp: change.Stamp, leaves: change.Stamp, stolen: ruledStolen(epochs), ranked: epoch.IsRanked(),
 		countsKeys: (&rules.Meta{Version: epoch.Version}).CountsKeys(),
-		current:    change.Context == epoch.Context && change.Stamp.Seen <= index && rules.Knows(epoch.Version, change.Op.Code()),
+		current:    change.Context == epoch.Context && change.Stamp.Seen <= index,
+		known:      rules.Knows(epoch.Version, change.Op.Code()),
 	}
+	s.current = s.current && s.known
 	trustees := 0
 	for _, key := range signers {
 		if slices.Contains(epoch.Trustees.Keys, key) && !s.stolen(key) {
