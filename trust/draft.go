@@ -16,6 +16,7 @@ const (
 	proofMark    = "#proof "
 	branchMark   = "#branch "
 	cosignedMark = "#cosigned "
+	vouchesMark  = "#vouches "
 	briefingMark = "#brief "
 )
 
@@ -38,6 +39,7 @@ func MarshalDraft(s Statement) []byte {
 	if r.Cosigned != nil {
 		file = appendPieces(file, cosignedMark, r.Cosigned.Bytes())
 	}
+	file = appendPieces(file, vouchesMark, MarshalVouches(r.Vouches))
 	return appendPieces(file, briefingMark, r.Briefing)
 }
 
@@ -70,6 +72,9 @@ func (r *Record) readComments(file []byte) {
 	note, err := checkpoint.Parse(readPieces(file, cosignedMark))
 	if err == nil {
 		r.Cosigned = note
+	}
+	if vouches, _ := ParseVouches(readPieces(file, vouchesMark)); len(vouches) > 0 {
+		r.Vouches = vouches
 	}
 	r.Briefing = readPieces(file, briefingMark)
 }

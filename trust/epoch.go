@@ -140,8 +140,8 @@ func (e *Epoch) CheckNext(r *Record) error {
 		err = fmt.Errorf("it does not follow %s, so it is of another registry: check the trust file", e.Origin)
 	case r.Epoch != e.Number+1 || r.Previous != e.Digest:
 		err = fmt.Errorf("it does not follow %s", e.Origin)
-	case old.V2 && !r.V2:
-		err = fmt.Errorf("it is of version 1, and that of epoch %d is of version 2", e.Number)
+	case r.Version() < old.Version():
+		err = fmt.Errorf("it is of version %d, and that of epoch %d is of version %d", r.Version(), e.Number, old.Version())
 	case r.Head.Size < old.Head.Size || r.Head.Size == old.Head.Size && r.Head != old.Head:
 		err = fmt.Errorf("its head does not extend that of epoch %d, at size %d", e.Number, old.Head.Size)
 	case r.Kind == Recovery && r.Config.LogKey == old.Config.LogKey:

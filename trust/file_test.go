@@ -64,7 +64,7 @@ func TestWrongFilesNameTheCause(t *testing.T) {
 	for bad, want := range map[string]string{
 		"":                                   "founding record",
 		"2|afrinic|20260505":                 "not a trust file",
-		strings.Replace(file, "v1", "v3", 1): "version",
+		strings.Replace(file, "v1", "v4", 1): "version",
 		strings.Replace(file, "a.example", "c.example", 1): "any edit voids them",
 		string(chain.Current().Record.Marshal()):           "not a founding",
 		file + "witness x\n":                               "replica URL",

@@ -44,6 +44,12 @@ type Record struct {
 	Head     checkpoint.Tree // the history that the epoch continues
 	Config   Config
 
+	// Edge is the hashes of the head's complete subtrees, largest first. A record that has
+	// it is of version 3, as every later one then is.
+	Edge []checkpoint.Hash
+	// Bases are the vouched bases that the record carries on, in order. Only version 3 has any.
+	Bases []SignedBase
+
 	// Founding and recovery only.
 	Pool      entry.Setup // the registrar's keys
 	StateRoot Hash
@@ -88,6 +94,8 @@ type Record struct {
 	// checkpoint within it that a quorum of witnesses cosigned, or nil. They travel as Proofs do.
 	Branches []Branch
 	Cosigned *checkpoint.Signed
+	// Vouches show a trustee that the closing epoch vouched for the Bases. They travel as Proofs do.
+	Vouches []*Vouch
 	// Briefing tells a trustee what a recovery's roots stand for, or how an upkeep's head
 	// ends. It travels as Proofs do, and whoever uses it must check it against the record.
 	Briefing []byte
@@ -132,7 +140,7 @@ func (r *Record) approvals() *Approvals { return &r.Signatures }
 
 // Check refuses a record that is wrong in itself, whoever signs it.
 func (r *Record) Check() error {
-	if err := errors.Join(CheckName(r.Registry), r.Config.Check(), r.checkKind()); err != nil {
+	if err := errors.Join(CheckName(r.Registry), r.Config.Check(), r.checkKind(), r.checkV3()); err != nil {
 		return fmt.Errorf("record of epoch %d: %w", r.Epoch, err)
 	}
 	return nil

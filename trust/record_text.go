@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/rules"
@@ -11,11 +12,7 @@ import (
 
 func (r *Record) body() *text {
 	t := new(text)
-	if r.V2 {
-		t.line(recordHeaderV2)
-	} else {
-		t.line(recordHeader)
-	}
+	t.line("cadastre record v%d", r.Version())
 	t.line("registry %s", r.Registry)
 	t.line("epoch %d", r.Epoch)
 	t.line("kind %s", r.Kind)
@@ -26,6 +23,9 @@ func (r *Record) body() *text {
 	}
 	optional("previous", r.Previous)
 	t.line("head %d %s", r.Head.Size, r.Head.Root)
+	for _, h := range r.Edge {
+		t.line("edge %s", h)
+	}
 	if r.Escrow != nil {
 		t.line("escrow %s", base64.StdEncoding.EncodeToString(r.Escrow.Bytes()))
 	}
@@ -65,6 +65,9 @@ func (r *Record) body() *text {
 		for _, b := range slices.Concat([]checkpoint.Tree{checkpoint.EmptyTree()}, r.Unsaved) {
 			t.line("abandoned %d %s", b.Size, b.Root)
 		}
+	}
+	for _, b := range r.Bases {
+		t.line("base %d %s %d %s", b.Size, b.Digest, b.Epoch, strings.Join(b.Signers, " "))
 	}
 	if r.Fence != nil {
 		t.line("fence %+q", r.Fence.Reason)
@@ -110,7 +113,7 @@ func ParseRecord(file []byte) (*Record, error) {
 }
 
 func readRecord(s section) (*Record, error) {
-	r, config := &Record{V2: s[0].text == recordHeaderV2}, newConfigReader()
+	r, config := &Record{V2: s[0].text != recordHeader}, newConfigReader()
 	if err := s.each(func(keyword string, l *line) { r.read(keyword, l, config) }); err != nil {
 		return nil, err
 	}
@@ -136,6 +139,10 @@ func (r *Record) read(keyword string, l *line, config *configReader) {
 		r.Previous = l.hash()
 	case "head":
 		r.Head = l.tree()
+	case "edge":
+		r.Edge = append(r.Edge, l.root())
+	case "base":
+		r.Bases = append(r.Bases, l.signedBase())
 	case "escrow":
 		r.Escrow = l.note()
 	case "pool":

@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// A Statement is something that trustees sign: a *Record, a *Fence or *Erasures.
+// A Statement is something that trustees sign: a *Record, a *Fence, a *Vouch or *Erasures.
 type Statement interface {
 	// Digest is what a trustee signs. It covers all but the signatures.
 	Digest() Hash
@@ -42,6 +42,10 @@ func (as *Approvals) Add(a Approval) {
 	} else {
 		*as = slices.Insert(*as, i, a)
 	}
+}
+
+func (as Approvals) has(key sig.PublicKey) bool {
+	return slices.ContainsFunc(as, func(a Approval) bool { return a.Key == key })
 }
 
 func (as Approvals) write(t *text, keyword string) {

@@ -30,10 +30,12 @@ const (
 const (
 	recordHeader    = "cadastre record v1"
 	recordHeaderV2  = "cadastre record v2"
+	recordHeaderV3  = "cadastre record v3"
 	fenceHeader     = "cadastre fence v1"
 	answerHeader    = "cadastre answer v1"
 	addressesHeader = "cadastre addresses v1"
 	erasuresHeader  = "cadastre erasures v1"
+	vouchHeader     = "cadastre vouch v1"
 )
 
 // A line is read word by word. The first failure sticks, so that a caller
@@ -73,7 +75,7 @@ func rawLines(file []byte) iter.Seq[rawLine] {
 // isHeader reports whether l starts a section, as the first line of a file must.
 func (l rawLine) isHeader(first bool) (bool, error) {
 	switch string(l.text) {
-	case recordHeader, recordHeaderV2, fenceHeader, answerHeader, addressesHeader, erasuresHeader:
+	case recordHeader, recordHeaderV2, recordHeaderV3, fenceHeader, answerHeader, addressesHeader, erasuresHeader, vouchHeader:
 		return true, nil
 	}
 	if bytes.HasPrefix(l.text, []byte("cadastre ")) {
@@ -133,7 +135,7 @@ func (s section) header() string { return kindOf(s[0].text) }
 
 // kindOf returns one header for all versions of a kind of section.
 func kindOf(header string) string {
-	if header == recordHeaderV2 {
+	if header == recordHeaderV2 || header == recordHeaderV3 {
 		return recordHeader
 	}
 	return header
