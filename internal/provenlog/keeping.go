@@ -44,6 +44,9 @@ func newKeeper(s Sources, opened []*Source) *keeper {
 	k := &keeper{Copy: owncopy.Open(s.OwnCopy)}
 	for _, src := range opened {
 		k.copied = append(k.copied, src.Remote || s.CopyLocal == CopyAll)
+		if src.Remote {
+			src.ownHashes = k.Hash
+		}
 	}
 	if s.CopyLocal == CopyIfIdle {
 		k.background = owncopy.NewBackground(k.Copy)

@@ -44,6 +44,8 @@ type Source struct {
 	reads              reads
 	readTime           atomic.Pointer[readTime]
 	tailDamage         func() []logstore.Range
+	// ownHashes, unless nil, is the Hash of the reader's own copy.
+	ownHashes func(level int, n uint64) (merkle.Hash, bool)
 }
 
 // A sourceView reads a source's log, with or without caps on time and memory.
@@ -68,7 +70,7 @@ func (s *Source) view(capped bool, tileTime time.Duration) sourceView {
 	v := sourceView{of: s, capped: capped, tileTime: tileTime, unfinished: new(atomic.Bool)}
 	v.chunks = sync.OnceValue(func() (hashes []merkle.Hash) {
 		v.read(request{"chunk hashes", stitch.Span{End: v.Size()}}, func(log logstore.Source) (err error) {
-			hashes, err = log.Hashes(segment.ChunkLevel, 0, int(log.Size()/segment.ChunkSize))
+			hashes, err = chunkHashes(log, s.ownHashes)
 			return err
 		})
 		return hashes

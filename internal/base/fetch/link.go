@@ -30,6 +30,8 @@ type Link struct {
 	rate, best fading
 	requests   int // those that are open
 	queue      queue
+	// first is when the first byte arrived.
+	first time.Time
 }
 
 type linkKey struct{}
@@ -81,6 +83,18 @@ func (r *Route) Carried() uint64 {
 	return r.carried
 }
 
+// IsNarrowerThan reports whether r's link has lately carried less than so many bytes a second, even at its best.
+// A link that has only just begun to carry anything is not known to be narrow.
+func (r *Route) IsNarrowerThan(bytesPerSecond float64) bool {
+	if r == nil {
+		return false
+	}
+	l, now := r.link, time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.first.IsZero() && now.Sub(l.first) > 3*rateMemory && l.best.at(now, bestMemory) < bytesPerSecond
+}
+
 // Crowded reports whether r and another route fill the link between them. Asking
 // a second source for what r is fetching would then only slow both.
 func (r *Route) Crowded() bool {
@@ -112,6 +126,9 @@ func (r *Route) arrived(bytes int) {
 	l, now, gain := r.link, time.Now(), float64(bytes)/rateMemory.Seconds()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.first.IsZero() {
+		l.first = now
+	}
 	r.carried += uint64(bytes)
 	r.rate = fading{r.rate.at(now, rateMemory) + gain, now}
 	l.rate = fading{l.rate.at(now, rateMemory) + gain, now}

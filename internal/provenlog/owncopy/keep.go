@@ -53,7 +53,7 @@ func (c *Copy) keepWhole(logSize, chunk uint64, root merkle.Hash, add func(*segm
 		}
 		c.noteHeld(chunk, merkle.Hash{})
 	}
-	if c.hasRoomFor(logSize, chunk) && c.create() == nil && segment.Append(archive.LogDir(c.dir), chunk, add) == nil {
+	if c.HasRoomFor(logSize, chunk) && c.create() == nil && segment.Append(archive.LogDir(c.dir), chunk, add) == nil {
 		c.noteHeld(chunk, root)
 	}
 }
@@ -61,7 +61,7 @@ func (c *Copy) keepWhole(logSize, chunk uint64, root merkle.Hash, add func(*segm
 // keepLast keeps a tree's last, partial chunk, with the hashes of all the others.
 func (c *Copy) keepLast(tree *stitch.Tree, last stitch.Chunk, root merkle.Hash) {
 	chunk := last.First / segment.ChunkSize
-	if c.Holds(last.Span, root) || !c.hasRoomFor(tree.Size(), chunk) || c.create() != nil {
+	if c.Holds(last.Span, root) || !c.HasRoomFor(tree.Size(), chunk) || c.create() != nil {
 		return
 	}
 	s := logstore.Skeleton{Tail: last.Entries}

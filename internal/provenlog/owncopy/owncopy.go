@@ -9,6 +9,7 @@ package owncopy
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -28,6 +29,8 @@ type Copy struct {
 	dir      string
 	segments *segment.Dir
 	create   func() error
+	// slack is what LeaveFree was told, or nil.
+	slack atomic.Pointer[uint64]
 
 	mu sync.Mutex
 	// held has the hash that the segments claim for each whole chunk, and whole is where the last of those ends.

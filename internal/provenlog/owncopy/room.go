@@ -18,15 +18,21 @@ const (
 	ChunkBytes = 115 * segment.ChunkSize
 
 	// The directory must still take the saved replays and a seed, which matter more than the copy.
-	// Those grow with the registry, and so with its log.
+	// Those grow with the state. If its size is not known, only that of the log bounds it.
 	leastSlack    = 1 << 30
 	slackPerEntry = 64
 )
 
+// LeaveFree is for an owner who knows the size of the state, and so how many more bytes it will write beside the copy.
+func (c *Copy) LeaveFree(bytes uint64) { c.slack.Store(&bytes) }
+
 // Room returns the bytes that the copy of a log with so many entries may still take.
 func (c *Copy) Room(logSize uint64) uint64 {
-	free := c.Free()
-	room := free - min(free, leastSlack+slackPerEntry*logSize)
+	free, slack := c.Free(), slackPerEntry*logSize
+	if known := c.slack.Load(); known != nil {
+		slack = *known
+	}
+	room := free - min(free, leastSlack+slack)
 	if c.Limit == math.MaxUint64 {
 		return room
 	}
@@ -66,9 +72,9 @@ func limitFromEnvironment() uint64 {
 	return limit
 }
 
-// hasRoomFor reports whether a chunk fits together with all the later ones. Rulings and
+// HasRoomFor reports whether a chunk fits together with all the later ones. Rulings and
 // questions mostly read the newest part, and it arrives last.
-func (c *Copy) hasRoomFor(logSize, chunk uint64) bool {
+func (c *Copy) HasRoomFor(logSize, chunk uint64) bool {
 	room, wanted := c.Room(logSize), uint64(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -15,6 +15,8 @@ const (
 	// Sources are asked for hints in order of their demerits, counted in falseHints.
 	// That is what false hints earn, and late ones earn 1.
 	falseHints = 16
+	// leastForHints is the bytes a second below which hints take longer to cross a link than they save.
+	leastForHints = float64(hintsBytes * (time.Second / hintsWait))
 )
 
 // A hintsRead looks for one chunk's hints, beside the search for the chunk.
@@ -57,7 +59,7 @@ func (s *search) hintsOrder(home int) []int {
 	for i, src := range s.f.sources {
 		standing, _ := src.rank()
 		// A growing source took the hints with the chunk, if a node had any.
-		if standing >= resting && i != home || src.remote && s.f.sources[home].claims != nil {
+		if standing >= resting && i != home || src.remote && s.f.sources[home].claims != nil || src.route.IsNarrowerThan(leastForHints) {
 			continue
 		}
 		src.mu.Lock()

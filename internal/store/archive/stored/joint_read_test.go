@@ -104,6 +104,26 @@ func TestAnotherNodeGoesOnFromTheSameByte(t *testing.T) {
 	}
 }
 
+func TestHintsCrossOnlyAWideLink(t *testing.T) {
+	t.Parallel()
+	s := load(t)
+	for speed, wanted := range map[int]bool{2_000_000: false, 100_000_000: true} {
+		node := Handler(write(t, s.segment, s.hints))
+		synctest.Test(t, func(t *testing.T) {
+			link := fetchtest.New(speed)
+			link.Spares = func(req *http.Request) bool { return req.URL.Query().Get("at") == "0" }
+			f := s.fetcher(onOneLink(t, link.Client(node))...)
+			for began := time.Now(); time.Since(began) < 5*time.Second && link.Bytes.Load() < 60<<20; {
+				s.findSame(t, f, 0)
+			}
+			time.Sleep(3 * time.Second)
+			if _, hints := s.findSame(t, f, 1); (hints != nil) != wanted {
+				t.Errorf("at %d bytes a second, the hints have %d bytes", speed, len(hints))
+			}
+		})
+	}
+}
+
 func TestALiarCostsOneChunkAndNoOtherNodeIsBlamed(t *testing.T) {
 	t.Parallel()
 	s := load(t)

@@ -1,0 +1,84 @@
+package provenlog
+
+import (
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/provenlog/owncopy"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/segment"
+)
+
+func TestStockingUpGoesBackwardsAndFetchesNothingTwice(t *testing.T) {
+	t.Parallel()
+	m, own := newMirrors(t, 4*stitch.ChunkSize+10), Sources{OwnCopy: t.TempDir()}
+	whole := m.pass(t, m.open(t, Sources{OwnCopy: t.TempDir()}))
+	l, asked := m.open(t, own), 0
+	want := func(when string, reached, chunk uint64, kept ...uint64) {
+		t.Helper()
+		if reached != chunk*stitch.ChunkSize || !slices.Equal(keptChunks(l), kept) {
+			t.Errorf("%s, it went down to entry %d, and chunks %v are kept", when, reached, keptChunks(l))
+		}
+	}
+	want("wanted for one chunk", l.StockUp(t.Context(), 0, func() bool { asked++; return asked == 1 }), 3, 3)
+
+	always, disk := func() bool { return true }, keeperAmong(l.Tree.Sources())
+	free := disk.Free
+	disk.Free = func() uint64 { return 1<<30 + 5000 + (roomForGrowth/stitch.ChunkSize+1)*owncopy.ChunkBytes }
+	l.LeaveFree(5000)
+	want("on a full disk", l.StockUp(t.Context(), 0, always), 3, 3)
+
+	disk.Free = free
+	want("asked for part of the second chunk", l.StockUp(t.Context(), stitch.ChunkSize+7, always), 1, 1, 2, 3)
+	if sent := m.pass(t, m.open(t, own)); sent > whole+2*fixedCost {
+		t.Errorf("%d bytes were pulled in all, and one pass takes %d", sent, whole)
+	}
+}
+
+func TestALongLogWithASmallStateIsKeptOnASmallDisk(t *testing.T) {
+	t.Parallel()
+	const entries, year = 600_000_000, 110_000_000
+	own := owncopy.Open(t.TempDir())
+	own.Free = func() uint64 { return 20e9 }
+	if own.HasRoomFor(entries, entries/stitch.ChunkSize) {
+		t.Error("nothing is left for a state of unknown size")
+	}
+	if own.LeaveFree(4.2e9); !own.HasRoomFor(entries, (entries-year)/stitch.ChunkSize) {
+		t.Error("a year's entries are not kept")
+	}
+}
+
+// listedHashes is a log of which only the hashes are known. It counts those that it gives.
+type listedHashes struct {
+	chunks []merkle.Hash
+	given  int
+}
+
+func (l *listedHashes) Size() uint64 { return uint64(len(l.chunks))*segment.ChunkSize + 5 }
+
+func (l *listedHashes) Hashes(level int, first uint64, count int) ([]merkle.Hash, error) {
+	l.given += count
+	return slices.Clone(merkle.NewPyramid(segment.ChunkLevel, 0, l.chunks, nil).Row(level)[first:][:count]), nil
+}
+
+func TestALogIsAskedOnlyForTheChunkHashesThatAreNew(t *testing.T) {
+	t.Parallel()
+	var hashes []merkle.Hash
+	for i := range 4*segment.TileSize + 9 {
+		hashes = append(hashes, merkle.Leaf([]byte{byte(i), byte(i >> 8)}))
+	}
+	for _, c := range []struct{ owned, differsAt, most int }{
+		{owned: len(hashes), differsAt: len(hashes) - 1, most: 4 + 9},
+		{owned: 600, differsAt: 1000, most: 2 + len(hashes) - 512},
+		{owned: len(hashes), differsAt: 300, most: 4 + len(hashes) - 256},
+		{owned: 0, differsAt: 0, most: len(hashes)},
+	} {
+		log := &listedHashes{chunks: slices.Clone(hashes)}
+		log.chunks[c.differsAt][0]++
+		got, err := chunkHashes(log, func(_ int, n uint64) (merkle.Hash, bool) { return hashes[n], n < uint64(c.owned) })
+		if err != nil || !slices.Equal(got, log.chunks) || log.given > c.most {
+			t.Errorf("%+v: %d hashes were asked for, and the log's own came back: %v, %v", c, log.given, slices.Equal(got, log.chunks), err)
+		}
+	}
+}
