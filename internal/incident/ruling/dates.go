@@ -64,7 +64,7 @@ func (d *Draft) Dates(ctx context.Context, witnesses *snapshots.Set, size uint64
 		date, found := fixed.find(*theft.Since)
 		if !found {
 			date = findings.Date{Key: theft.Key, Since: *theft.Since}
-			date.From, date.Until, err = witnesses.All(ctx).IndexAt(date.Since, size)
+			date.From, date.Until, err = witnesses.IndexAt(ctx, date.Since, size)
 			if err = cmp.Or(ctx.Err(), err); err != nil {
 				return nil, err
 			}

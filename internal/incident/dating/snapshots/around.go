@@ -70,3 +70,42 @@ func (r *Reader) bookAround(ctx context.Context, chain *trust.Chain, indexes []u
 	}
 	return book
 }
+
+// leastProbeStep is the distance between the bases that every sitting vouches for. The rows
+// that IndexAt fetches then usually serve the base that its result leads to.
+const leastProbeStep = 1 << 23
+
+// IndexAt is dating.Book.IndexAt on all that the witnesses retain. A set with a From fetches
+// only the rows from about that time on, which gives the same index.
+func (s *Set) IndexAt(ctx context.Context, since time.Time, size uint64) (from, until uint64, err error) {
+	if s.From > 0 {
+		recent := s.Since(s.loggedBefore(ctx, since, size))
+		// The rows that it lacks are all smaller than From, so they cannot move an index that is not.
+		if from, until, err = recent.All(ctx).IndexAt(since, size); recent.From == 0 || err == nil && from >= recent.From {
+			return from, until, err
+		}
+	}
+	return s.Since(0).All(ctx).IndexAt(since, size)
+}
+
+// loggedBefore returns a late entry that seems to have been logged before a time, or 0. It takes one round trip.
+func (s *Set) loggedBefore(ctx context.Context, t time.Time, size uint64) uint64 {
+	step := uint64(leastProbeStep)
+	for size/step > clock.MaxAround {
+		step *= 2
+	}
+	var probes []uint64
+	for index := step; index < size; index += step {
+		probes = append(probes, index)
+	}
+	if len(probes) == 0 {
+		return 0
+	}
+	book := (&Reader{client: s.Client, limit: patience, silent: map[string]bool{}}).bookAround(ctx, s.Chain, probes)
+	for _, index := range slices.Backward(probes) {
+		if seen := book.Around(index).SeenBy(); !seen.IsZero() && seen.Before(t.Truncate(time.Second)) {
+			return index
+		}
+	}
+	return 0
+}

@@ -42,7 +42,7 @@ type Options struct {
 	Head Head
 	// Up is how many witnesses are known to be up. Only [Set.All] and [Set.Until] wait for more.
 	Up int
-	// From is the first entry to date. With a Dir it must be 0.
+	// From is the first entry to date. Of an earlier one, the set may know only that it is earlier.
 	From uint64
 }
 
@@ -64,6 +64,7 @@ type snapshot struct {
 	state state
 	marks []dating.Mark
 	rows  []clock.Row // unless they are in its file
+	first uint64      // the From with which rows were asked for
 }
 
 type state int
@@ -87,6 +88,16 @@ func New(o Options) *Set {
 	return s
 }
 
+// Since returns a set like s that dates the entries from first on. The two share what is in Dir.
+func (s *Set) Since(first uint64) *Set {
+	if first == s.From {
+		return s
+	}
+	o := s.Options
+	o.From = first
+	return New(o)
+}
+
 // inHead reports whether a row can date entries of the head.
 func (s *Set) inHead(r clock.Row) bool {
 	if s.Head == nil {
@@ -105,9 +116,9 @@ func (s *Set) loadFiles() {
 	group.SetLimit(8)
 	for _, w := range s.witnesses {
 		group.Go(func() error {
-			rows := s.read(w.from)
+			rows, first := s.read(w.from)
 			w.marks = dating.Marks(rows, s.inHead)
-			if s.Head != nil && len(rows) > 0 && endOf(rows) >= s.Head.Size() {
+			if s.Head != nil && first <= s.From && len(rows) > 0 && endOf(rows) >= s.Head.Size() {
 				w.state = complete
 			}
 			return nil
@@ -234,17 +245,20 @@ func (s *Set) ask(ctx context.Context) {
 func (s *Set) fetch(ctx context.Context, w *snapshot) {
 	limited, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
-	rows := s.read(w.from)
+	rows, first := s.read(w.from)
+	had := len(rows)
+	if had == 0 || first > s.From {
+		rows, first, had = s.withEarlier(limited, w.from, rows), s.From, 0
+	}
 	// A monitor adds a row a second for ever. The witness has thinned those by now.
 	from, fresh := max(s.From, endOf(rows)), len(rows) > cosign.MaxRows/2
 	if fresh {
-		from = 0
+		from = first
 	}
 	more, err := s.Client.Rows(limited, w.from, s.Chain, from)
 	if fresh && err == nil {
-		rows = nil
+		rows, had = nil, 0
 	}
-	had := len(rows)
 	if !fresh || err == nil {
 		rows = cosign.ExtendRows(s.Chain, rows, more)
 	}
@@ -264,10 +278,23 @@ func (s *Set) fetch(ctx context.Context, w *snapshot) {
 		w.state = complete
 	}
 	if marks != nil {
-		w.marks, w.rows = marks, rows
+		w.marks, w.rows, w.first = marks, rows, first
 	}
 	close(s.changed)
 	s.changed = make(chan struct{})
+}
+
+// withEarlier adds to the rows that were kept from a later From those since s.From. It returns nil if they do not come.
+func (s *Set) withEarlier(ctx context.Context, w trust.Cosigner, kept []clock.Row) []clock.Row {
+	if len(kept) == 0 {
+		return nil
+	}
+	earlier, err := s.Client.RowsBetween(ctx, w, s.Chain, s.From, kept[0].Tree.Size)
+	if err != nil {
+		return nil
+	}
+	kept[0].Adjacent = false // The witness may have lost the row before it since.
+	return cosign.ExtendRows(s.Chain, earlier, kept)
 }
 
 // Rows yields the rows of each witness that has shown any, with their roots and on every branch.
@@ -278,7 +305,7 @@ func (s *Set) Rows() iter.Seq[[]clock.Row] {
 			rows := w.rows
 			s.mu.Unlock()
 			if rows == nil {
-				rows = s.read(w.from)
+				rows, _ = s.read(w.from)
 			}
 			if len(rows) > 0 && !yield(rows) {
 				return

@@ -3,6 +3,7 @@ package cosign
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"meridian.example/cadastre/internal/node/witness/clock"
@@ -25,12 +26,17 @@ func (c *Client) Clock(ctx context.Context, from trust.Cosigner, chain *trust.Ch
 
 // Rows returns all of a witness's rows in chain's epochs, from the last one that is no larger than size.
 // Their sizes rise. With an error, it still returns those that it has verified.
-func (c *Client) Rows(ctx context.Context, from trust.Cosigner, chain *trust.Chain, size uint64) (rows []clock.Row, _ error) {
+func (c *Client) Rows(ctx context.Context, from trust.Cosigner, chain *trust.Chain, size uint64) ([]clock.Row, error) {
+	return c.RowsBetween(ctx, from, chain, size, math.MaxUint64)
+}
+
+// RowsBetween is Rows, but asks for no more pages once a row has reached the size end.
+func (c *Client) RowsBetween(ctx context.Context, from trust.Cosigner, chain *trust.Chain, size, end uint64) (rows []clock.Row, _ error) {
 	q := clock.Query{Epoch: chain.Current().Number, From: size}
 	for pages := 0; pages <= MaxRows/clock.PageRows; pages++ {
 		page, err := c.Clock(ctx, from, chain, q)
 		rows = ExtendRows(chain, rows, page)
-		if err != nil || len(page) < clock.PageRows {
+		if err != nil || len(page) < clock.PageRows || page[len(page)-1].Tree.Size >= end {
 			return rows, err
 		}
 		q.From = page[len(page)-1].Tree.Size
