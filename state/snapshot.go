@@ -70,6 +70,18 @@ func (l *Loader) Read(r io.Reader) (*State, error) {
 	return adopt(t)
 }
 
+// WritePairs writes the state in the form that a base has, which is the same bytes however the state was built.
+func (s *State) WritePairs(w io.Writer) error { return s.tree.WritePairs(w) }
+
+// ReadPairs reads what WritePairs writes, to the end of r. The caller must compare the result's Root with one that it trusts.
+func ReadPairs(r io.Reader) (*State, error) {
+	t, err := trie.ReadPairs(r)
+	if err != nil {
+		return nil, err
+	}
+	return adopt(t)
+}
+
 // adopt returns the state in a tree that another process made.
 func adopt(t trie.Tree) (*State, error) {
 	s, err := newState(t)

@@ -41,8 +41,18 @@ func (t Tree) WriteSnapshot(w io.Writer) error {
 
 // WriteParts writes the snapshot of a tree that comes as ascending ranges of keys, and states that it has this root.
 func WriteParts(w io.Writer, root Hash, parts iter.Seq[Tree]) error {
-	_, err := w.Write(append([]byte(snapshotMagic), root[:]...))
+	if _, err := w.Write(append([]byte(snapshotMagic), root[:]...)); err != nil {
+		return err
+	}
+	if err := writeBlocks(w, parts, func(b []byte) []byte { return b }); err != nil {
+		return err
+	}
+	_, err := w.Write(make([]byte, 4))
+	return err
+}
 
+// writeBlocks encodes blocks on all cores, and writes in order what recode makes of each.
+func writeBlocks(w io.Writer, parts iter.Seq[Tree], recode func(block []byte) []byte) (err error) {
 	// Each block has its own channel, and the channels queue in order.
 	queue := make(chan chan block, 2*runtime.GOMAXPROCS(0))
 	go func() {
@@ -63,12 +73,9 @@ func WriteParts(w io.Writer, root Hash, parts iter.Seq[Tree]) error {
 			err = fmt.Errorf("a value of about %d bytes is too large for a snapshot", len(*b))
 		}
 		if err == nil {
-			_, err = w.Write(*b)
+			_, err = w.Write(recode(*b))
 		}
 		blocks.Put(b)
-	}
-	if err == nil {
-		_, err = w.Write(make([]byte, 4))
 	}
 	return err
 }
@@ -241,7 +248,7 @@ func (l *Loader) ReadSnapshot(r io.Reader) (_ Tree, claimed Hash, _ error) {
 	if err != nil {
 		return Tree{}, claimed, err
 	}
-	runs, err := l.readRuns(r)
+	runs, err := l.readRuns(func(b *[]byte) error { return readBlock(r, b) })
 	if err != nil {
 		return Tree{}, claimed, err
 	}
@@ -251,13 +258,14 @@ func (l *Loader) ReadSnapshot(r io.Reader) (_ Tree, claimed Hash, _ error) {
 
 var errOrder = fmt.Errorf("%w: its keys are out of order", ErrSnapshot)
 
-func (l *Loader) readRuns(r io.Reader) ([]run, error) {
+// readRuns decodes on all cores the blocks that next gives, up to an empty one.
+func (l *Loader) readRuns(next func(block *[]byte) error) ([]run, error) {
 	var g errgroup.Group
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	var decoded []*run
 	for {
 		b := blocks.Get().(*[]byte)
-		err := readBlock(r, b)
+		err := next(b)
 		if err == nil {
 			err = l.chargePairs(*b)
 		}
@@ -267,11 +275,11 @@ func (l *Loader) readRuns(r io.Reader) ([]run, error) {
 		if len(*b) == 0 {
 			break
 		}
-		next := new(run)
-		decoded = append(decoded, next)
+		one := new(run)
+		decoded = append(decoded, one)
 		g.Go(func() (err error) {
 			defer blocks.Put(b)
-			*next, err = decode(*b)
+			*one, err = decode(*b)
 			return err
 		})
 	}
@@ -292,10 +300,15 @@ func readBlock(r io.Reader, b *[]byte) error {
 	if size > maxBlockSize {
 		return fmt.Errorf("%w: a block claims %d bytes", ErrSnapshot, size)
 	}
-	// Memory grows with the bytes that arrive, not with the length claimed.
-	for *b = (*b)[:0]; len(*b) < int(size); {
+	*b = (*b)[:0]
+	return readMore(r, b, int(size))
+}
+
+// readMore appends so many bytes. Memory grows with those that arrive, not with the length claimed.
+func readMore(r io.Reader, b *[]byte, count int) error {
+	for end := len(*b) + count; len(*b) < end; {
 		have := len(*b)
-		step := min(int(size)-have, 2*blockSize)
+		step := min(end-have, 2*blockSize)
 		*b = slices.Grow(*b, step)[:have+step]
 		if err := readFull(r, (*b)[have:]); err != nil {
 			return err
