@@ -57,10 +57,8 @@ type Flags uint8
 
 // The flags.
 const (
-	// Voided is for an irregular change that a ruling's stretch took.
-	Voided Flags = 1 << iota
 	// FalseClaim and EndsUnseenList are for the irregularities of those names.
-	FalseClaim
+	FalseClaim Flags = 1 << iota
 	EndsUnseenList
 	// ChoseCountry is for a holder's own choice of its country, which a later transfer can show to be a false claim.
 	ChoseCountry

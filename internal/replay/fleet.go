@@ -138,8 +138,8 @@ func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 	if gaps := p.result.Gaps; len(gaps) > 0 {
 		checked = gaps[0].First / ChunkSize * ChunkSize
 	}
-	if checked > r.checked().Size && !p.result.forgot {
-		r.From = &Result{Size: checked, bad: p.result.bad}
+	if checked > p.knownBad.Size && !p.result.forgot {
+		r.From = &Result{Size: checked, Origin: base.Origin, bad: p.result.bad}
 	}
 	return r.bulk(ctx, base)
 }
@@ -148,7 +148,7 @@ func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 // That compares the seals in some stretches, if there are any. loaded may be nil.
 func (r *run) startFleet(ctx context.Context, base *Result, task Task, stretches []rules.Stretch, loaded *loadedUpper) (*pipeline, error) {
 	check := r.planSealCheck(task.Plan, base.Size, stretches)
-	task.Checked, task.NewReader, task.Scratch, task.First = r.checked(), r.NewReader, r.Scratch, base.Size
+	task.Checked, task.NewReader, task.Scratch, task.First = r.checked(base), r.NewReader, r.Scratch, base.Size
 	if base.Opened > 0 {
 		task.Base = base.State
 	}
@@ -169,6 +169,7 @@ func (r *run) startFleet(ctx context.Context, base *Result, task Task, stretches
 	}
 	p := r.newPipeline(base, task.Plan, loaded.tables.NewSequence(task.Plan, base.Tally))
 	p.tables, p.sealCheck, p.coordinator = loaded.tables, check, coordinator
+	p.counter = nil // the workers keep most of each chunk to themselves
 	return p, nil
 }
 

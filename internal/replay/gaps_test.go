@@ -26,6 +26,13 @@ func (s *script) saved(r *Result) []byte {
 	return saved.Bytes()
 }
 
+// savedUncounted is what a release up to 0.15.0 saved, with no preface.
+func (s *script) savedUncounted(r *Result) []byte {
+	old := *r
+	old.counts = nil
+	return s.saved(&old)
+}
+
 // forgeryAndRuling is a log with a false signature, and a later ruling that has it all replayed again.
 const forgeryAndRuling = `
 	first: registrar add 9/8 => voided voided

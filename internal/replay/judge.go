@@ -121,11 +121,15 @@ func (c *judge) own(list, base *spill.List) *spill.List {
 	if list != base {
 		return list
 	}
-	list = spill.New(c.Scratch)
-	for _, old := range spill.Merge(base) {
-		list.Add(old.Key, old.Record)
+	return copyOf(base, c.Scratch)
+}
+
+func copyOf(list *spill.List, scratch string) *spill.List {
+	same := spill.New(scratch)
+	for _, old := range spill.Merge(list) {
+		same.Add(old.Key, old.Record)
 	}
-	return list
+	return same
 }
 
 func (c *judge) repair(a *rules.Act) {

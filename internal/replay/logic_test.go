@@ -11,7 +11,7 @@ import (
 
 // ofRelease11 returns a result as it is read from a file of release 0.11.0.
 func (s *script) ofRelease11(r *Result) *Result {
-	file := s.saved(r)
+	file := s.savedUncounted(r)
 	head := file[len(savedHeader):]
 	summary := head[8+sha256.Size:][:binary.BigEndian.Uint64(head)]
 	at := 2 * sha256.Size

@@ -18,6 +18,10 @@ type pipeline struct {
 	plan     *stage.Plan
 	sequence *holdings.Sequence
 	judge    *judge
+	// counter is nil unless the result can be made a base.
+	counter *holderCounter
+	// knownBad spares the scan some signatures.
+	knownBad stage.Checked
 	// history is nil unless the plan takes notes.
 	history *claims.History
 	// It has either shards of its own, or a coordinator that runs them and the scan.
@@ -45,7 +49,7 @@ type pipeline struct {
 func (r *run) newPlan(shards int) *stage.Plan {
 	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy, IgnoreExpiries: r.IgnoreExpiries}
 	plan.IgnoreIrregular = r.onlySeals != nil || r.onlyAuthority || r.allowance != nil && !r.loadsAtCount // the last is a state for a check of seals
-	plan.OnlyAuthority = r.onlyAuthority
+	plan.OnlyAuthority, plan.LeavesClosed = r.onlyAuthority, r.leavesClosed
 	plan.CostLimit = &stage.CostLimit{Allowance: r.allowance, From: r.countFrom}
 	return plan.Prepare()
 }
@@ -61,6 +65,7 @@ func (r *run) newPipeline(base *Result, plan *stage.Plan, sequence *holdings.Seq
 	}
 	p.sequence, p.judge = sequence, newJudge(r, p.result)
 	p.sequence.Progress = r.Progress
+	p.counter, p.knownBad = r.newCounter(base), r.checked(base)
 	if plan.TakesNotes() {
 		p.history = claims.NewHistory(base.State, base.Size, r.Scratch)
 	}
@@ -126,6 +131,7 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 		p.second.weighFallen(skips)
 		p.judge.take(skips, p.plan.CostLimit)
 		p.keepNotes(skips)
+		p.counter.take(&c.Chunk, skips)
 		p.judge.keepForReview(c.Review)
 		if p.sealCheck != nil {
 			if err := p.checkSealsOf(c); err != nil {
@@ -151,9 +157,12 @@ func (r *run) signed() *Result {
 	return new(Result)
 }
 
-// checked is what is known of the signatures.
-func (r *run) checked() stage.Checked {
+// checked is what is known of the signatures after start. A result from a base knows of none before that base.
+func (r *run) checked(start *Result) stage.Checked {
 	known := r.signed()
+	if start.Size < known.Origin.Size {
+		return stage.Checked{}
+	}
 	return stage.Checked{Size: known.Size, Bad: known.bad}
 }
 
@@ -238,6 +247,9 @@ func (p *pipeline) complete(ctx context.Context, played error) (*Result, error) 
 	err := cmp.Or(played, p.judge.finish(&p.result))
 	if err == nil {
 		err = p.markFalseClaims(ctx)
+	}
+	if err == nil {
+		p.result.counts, err = p.counter.sofar()
 	}
 	result := p.result // a pointer into p would keep its tables in memory
 	return &result, err

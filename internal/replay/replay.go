@@ -67,6 +67,8 @@ type Options struct {
 	// SealsOnTheWay are ascending stretches whose seals a replay compares as it passes them, if that is
 	// the quickest way. No ruling that the replicas did not know then may reach into one. See Result.Sealed.
 	SealsOnTheWay []rules.Stretch
+	// Bases, if set, are made as the replay passes them. Any that it cannot make so cost another replay, as in MakeBases.
+	Bases *Bases
 
 	Prior
 	Observers
@@ -104,6 +106,9 @@ type Observers struct {
 
 // Replay returns the legitimate state at the end of the log, and the verdicts on the way there.
 func Replay(ctx context.Context, log Log, options Options) (*Result, error) {
+	if options.Bases != nil {
+		return replayMakingBases(ctx, log, options)
+	}
 	return job{Log: log, Options: options}.play(ctx)
 }
 
@@ -113,6 +118,10 @@ type job struct {
 	Options
 	counting
 	sealing
+	// maker, if set, has the bases that are yet to be made.
+	maker *baseMaker
+	// leavesClosed is as in stage.Plan.
+	leavesClosed bool
 	// storesTail leaves none of a long tail's trie in memory, for a state that tables will lie over.
 	storesTail bool
 }
@@ -159,7 +168,7 @@ func (r *run) inTables(ctx context.Context, base *Result) (*Result, error) {
 			return nil, err
 		}
 	}
-	if index, adopts := r.nextAdoption(base); adopts && !r.onlyAuthority { // which depends on no set
+	if index, adopts := r.nextAdoption(base); adopts && index <= r.Size && !r.onlyAuthority { // which depends on no set
 		return r.aroundAdoption(ctx, base, index)
 	}
 	return r.inOneLoad(ctx, base)
@@ -177,7 +186,7 @@ func (r *run) inOneLoad(ctx context.Context, base *Result) (*Result, error) {
 }
 
 // nothingYet is the result of replaying no entries, before the founding.
-func nothingYet() *Result { return &Result{State: state.Empty()} }
+func nothingYet() *Result { return &Result{State: state.Empty(), counts: noCounts()} }
 
 // startOver goes on without From, but for leaving out the documents that it knew of.
 func (r *run) startOver() {

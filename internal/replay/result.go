@@ -6,6 +6,7 @@ import (
 	"meridian.example/cadastre/internal/replay/claims"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -13,6 +14,9 @@ import (
 type Result struct {
 	Size  uint64
 	State *state.State
+	// Origin is the base that it goes back to, or zero if it goes back to entry 0. Before that base it has read no entry. So it
+	// lists nothing there to Review, no overwritten edit, no lapsed transfer and no change that swells answers.
+	Origin trust.BaseID
 	// Gaps are the entries that it went without, with those of the result that it went on from.
 	Gaps Gaps
 	// Ledger is the verdicts. Quarantine is a copy of them, or nil if there are
@@ -27,13 +31,15 @@ type Result struct {
 	// Sealed has the start of each of this run's SealsOnTheWay that it got to. It is not saved.
 	Sealed []CheckedSeals
 
-	// bad is every bad signature, unless forgot is set.
+	// bad is every bad signature from the Origin on, unless forgot is set.
 	bad    []BadSignature
 	forgot bool
 	// repairs has the action of each applied change that may have made a claim lapse.
 	repairs *spill.List
 	// remarks has each Remark.
 	remarks *spill.List
+	// counts is nil if workers had a part in it, or it was saved by a release up to 0.15.0. No base can be made of it then.
+	counts *holderCounts
 	// bulky is nil, or has every bucket of State with a record that is rules.IsBulky. It is not saved.
 	bulky buckets
 	// weighed says that no such record has been written since the state of the result that this one went on from.

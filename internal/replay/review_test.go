@@ -16,7 +16,7 @@ func (s *script) savedV4(r *Result, kept []Reviewed) []byte {
 	if err := errors.Join(r.review.save(&review), r.State.WriteSnapshot(&snapshot)); err != nil {
 		s.t.Fatal(err)
 	}
-	saved := s.saved(r)[len(savedHeader):]
+	saved := s.savedUncounted(r)[len(savedHeader):]
 	length, rest := binary.BigEndian.Uint64(saved), saved[8+sha256.Size:]
 	summary := binary.AppendUvarint(slices.Clone(rest[:length-2]), uint64(len(kept)))
 	for _, a := range kept {

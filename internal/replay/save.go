@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 
+	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/base/spill"
@@ -18,6 +19,7 @@ import (
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -25,11 +27,13 @@ import (
 // the summary, the lists of the ledger, the repairs, the remarks and the changes to review,
 // and a state snapshot. In version 6 that is indexed, and the summary has the bulky buckets.
 // Version 7 is the same, but that the name of a reference file follows those, and the state is indexed against it.
+// A preface may come before any of those, with a line and a summary of its own: the Origin and the counts, and then the list of strays.
 // Version 4 had only the newest changes to review, in its summary,
 // and no remarks on swollen answers.
 // Version 3 had no gaps, and version 2 no remarks. Version 1 had no lists, and held the
 // other lists in its summary. A result of another Logic is read only to explain old findings, and by ForVerdicts.
 const (
+	prefaceHeader = "cadastre counts 1\n"
 	sharingHeader = "cadastre replay 7\n"
 	indexedHeader = "cadastre replay 6\n"
 	savedHeader   = "cadastre replay 5\n"
@@ -45,6 +49,9 @@ func (r *Result) Save(w io.Writer) error { return r.save(w, savedHeader, "", r.S
 func (r *Result) save(w io.Writer, header, reference string, writeState func(io.Writer) error) error {
 	if r.outdated {
 		return errors.New("a replay that another release saved can be read, but not saved again")
+	}
+	if err := r.savePreface(w); err != nil {
+		return err
 	}
 	root := r.State.Root()
 	b := append(root[:], r.digest[:]...)
@@ -67,15 +74,70 @@ func (r *Result) save(w io.Writer, header, reference string, writeState func(io.
 		b = codec.AppendBytes(b, []byte(reference))
 	}
 	b = r.appendCount(b)
-	sum := sha256.Sum256(b)
-	head := append(binary.BigEndian.AppendUint64([]byte(header), uint64(len(b))), sum[:]...)
-	if _, err := w.Write(append(head, b...)); err != nil {
+	if err := writeSummary(w, header, b); err != nil {
 		return err
 	}
 	if err := cmp.Or(r.Ledger.Save(w), r.repairs.Save(w), r.remarks.Save(w), r.review.save(w)); err != nil {
 		return err
 	}
 	return writeState(w)
+}
+
+func writeSummary(w io.Writer, header string, b []byte) error {
+	sum := sha256.Sum256(b)
+	head := append(binary.BigEndian.AppendUint64([]byte(header), uint64(len(b))), sum[:]...)
+	_, err := w.Write(append(head, b...))
+	return err
+}
+
+// readSummary is given the headers that may come next.
+func readSummary(in io.Reader, headers ...string) (header string, b []byte, err error) {
+	head := make([]byte, len(savedHeader)+8+sha256.Size)
+	if _, err := io.ReadFull(in, head); err != nil {
+		return "", nil, err
+	}
+	header, head = string(head[:len(savedHeader)]), head[len(savedHeader):]
+	if !slices.Contains(headers, header) {
+		return "", nil, fmt.Errorf("it does not begin with %q", savedHeader)
+	}
+	b, err = io.ReadAll(io.LimitReader(in, int64(binary.BigEndian.Uint64(head)&(1<<62-1))))
+	if err == nil && sha256.Sum256(b) != [sha256.Size]byte(head[8:]) {
+		err = errors.New("its checksum is wrong")
+	}
+	return header, b, err
+}
+
+// savePreface writes what bases need of r, if it has any of that.
+func (r *Result) savePreface(w io.Writer) error {
+	if r.counts == nil && r.Origin.Size == 0 {
+		return nil
+	}
+	counts := cmp.Or(r.counts, new(holderCounts))
+	b := counts.clean.Append(append(binary.AppendUvarint(nil, r.Origin.Size), r.Origin.Digest[:]...))
+	if err := writeSummary(w, prefaceHeader, b); err != nil {
+		return err
+	}
+	return counts.strays.Save(w)
+}
+
+func (r *Result) loadPreface(in *bufio.Reader, scratch string) error {
+	if next, _ := in.Peek(len(prefaceHeader)); string(next) != prefaceHeader {
+		return nil
+	}
+	_, b, err := readSummary(in, prefaceHeader)
+	if err != nil {
+		return err
+	}
+	summary, counts := codec.NewReader(b), new(holderCounts)
+	r.Origin = trust.BaseID{Size: summary.Uint(), Digest: summary.Hash()}
+	counts.clean, err = bases.ParseCounts(summary.Take(uint64(summary.Len())))
+	if err = cmp.Or(summary.Finish(), err); err != nil {
+		return err
+	}
+	if counts.strays, err = spill.Load(in, scratch); len(counts.clean) > 0 { // any counts have the pool's
+		r.counts = counts
+	}
+	return err
 }
 
 // Logic is the version of all that an audit works out from a log. Raise it whenever a saved state, verdict,
@@ -141,25 +203,17 @@ func loadSaved(in io.Reader, scratch string, withState bool) (*Result, error) {
 
 func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 	in := bufio.NewReaderSize(from, 1<<20)
-	head := make([]byte, len(savedHeader)+8+sha256.Size)
-	if _, err := io.ReadFull(in, head); err != nil {
+	result := new(Result)
+	if err := result.loadPreface(in, scratch); err != nil {
 		return nil, err
 	}
-	header := string(head[:len(savedHeader)])
-	if !slices.Contains([]string{sharingHeader, indexedHeader, savedHeader, savedHeaderV4, savedHeaderV3, savedHeaderV2, savedHeaderV1}, header) {
-		return nil, fmt.Errorf("it does not begin with %q", savedHeader)
-	}
-	head = head[len(savedHeader):]
-	b, err := io.ReadAll(io.LimitReader(in, int64(binary.BigEndian.Uint64(head)&(1<<62-1))))
+	header, b, err := readSummary(in, sharingHeader, indexedHeader, savedHeader, savedHeaderV4, savedHeaderV3, savedHeaderV2, savedHeaderV1)
 	if err != nil {
 		return nil, err
 	}
-	if sha256.Sum256(b) != [sha256.Size]byte(head[8:]) {
-		return nil, errors.New("its checksum is wrong")
-	}
 	r := codec.NewReader(b)
 	root := r.Hash()
-	result := &Result{digest: r.Hash(), Size: r.Uint(), Changes: r.Uint()}
+	result.digest, result.Size, result.Changes = r.Hash(), r.Uint(), r.Uint()
 	result.Reviewable = r.Uint()
 	mark := r.Uint()
 	result.outdated = mark != logicMark || header < savedHeader

@@ -116,7 +116,7 @@ func (p *pipeline) sendSpans(ctx context.Context, q *chunkQueue, cutter *spanCut
 }
 
 func (p *pipeline) scan(ctx context.Context, spans <-chan span, q *chunkQueue, verifiers *batch.Group, givesWay bool) error {
-	scanner := &scan.Scanner{Plan: p.plan, Checked: p.checked(), Stored: p.Stored, NewReader: p.NewReader, Verifiers: verifiers}
+	scanner := &scan.Scanner{Plan: p.plan, Checked: p.knownBad, Names: p.counter != nil, Stored: p.Stored, NewReader: p.NewReader, Verifiers: verifiers}
 	for s := range spans {
 		if err := scanner.Span(ctx, s.first, s.end, q); err != nil {
 			return err

@@ -203,5 +203,5 @@ func (w oneMoreWaypoint) Load(size uint64) *Result {
 
 // signaturesUpTo is a result that no replay extends. It only says which signatures are bad.
 func (r *Result) signaturesUpTo(size uint64) *Result {
-	return &Result{Size: min(size, r.Size), Gaps: r.Gaps.Within(0, size), bad: r.bad, forgot: !r.knowsBad()}
+	return &Result{Size: min(size, r.Size), Origin: r.Origin, Gaps: r.Gaps.Within(0, size), bad: r.bad, forgot: !r.knowsBad()}
 }

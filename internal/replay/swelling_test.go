@@ -119,6 +119,7 @@ func asVersion4(t *testing.T, saved []byte) []byte {
 	if err := cmp.Or(r.review.save(&review), r.State.WriteSnapshot(&snapshot)); err != nil {
 		t.Fatal(err)
 	}
+	saved = saved[bytes.Index(saved, []byte(savedHeader)):] // past the preface
 	lists := saved[len(savedHeader) : len(saved)-review.Len()-snapshot.Len()]
 	return slices.Concat([]byte(savedHeaderV4), lists, snapshot.Bytes())
 }

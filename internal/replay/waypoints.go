@@ -30,17 +30,17 @@ func (r *run) base() *Result {
 	if r.From == nil || r.From.outdated {
 		return nil
 	}
-	if r.standsIn(r.Fallback) && r.Fallback.Size <= r.uncounted() {
+	if r.standsIn(r.Fallback) && r.countsAllAfter(r.Fallback) {
 		return r.Fallback
 	}
 	if r.Waypoints == nil {
 		return nil
 	}
 	for _, size := range slices.Backward(r.Waypoints.Sizes()) {
-		if size > min(r.From.Size, r.Pending.Reach(), r.uncounted()) {
+		if size > min(r.From.Size, r.Pending.Reach(), r.firstCounted()) {
 			continue
 		}
-		if earlier := r.Waypoints.Load(size); r.standsIn(earlier) {
+		if earlier := r.Waypoints.Load(size); r.standsIn(earlier) && r.countsAllAfter(earlier) {
 			return earlier
 		}
 	}
@@ -94,6 +94,9 @@ func (p *pipeline) playWithPauses(ctx context.Context, base *Result, startSecond
 		if forks && size == fork {
 			break
 		}
+		if err := p.playPastBases(ctx, size); err != nil {
+			return err
+		}
 		waypoint, err := p.playUpTo(ctx, size)
 		if err != nil {
 			return err
@@ -107,6 +110,13 @@ func (p *pipeline) playWithPauses(ctx context.Context, base *Result, startSecond
 			return err
 		}
 		p.keepWaypoint(waypoint)
+	}
+	lastPause := p.Size // a second replay cannot be paused
+	if forks {
+		lastPause = fork
+	}
+	if err := p.playPastBases(ctx, lastPause); err != nil {
+		return err
 	}
 	if forks && fork == base.Size {
 		startSecond(base)
@@ -142,7 +152,12 @@ func (p *pipeline) playUpTo(ctx context.Context, size uint64) (*Result, error) {
 	if err := p.markFalseClaims(ctx); err != nil {
 		return nil, err
 	}
+	counts, err := p.counter.sofar()
+	if err != nil {
+		return nil, err
+	}
 	result := p.result
+	result.counts = counts
 	result.Gaps = slices.Clone(result.Gaps)
 	return &result, nil
 }

@@ -68,6 +68,20 @@ func (r *run) uncounted() uint64 {
 	return r.Size
 }
 
+// firstCounted is the first entry whose cost the run counts, or else its size.
+func (r *run) firstCounted() uint64 {
+	if r.loadsAtCount {
+		return min(r.Size, r.countFrom)
+	}
+	return r.Size
+}
+
+// countsAllAfter reports whether the run may start at a result that has counted nothing. A base will do even
+// inside the first chunk that is counted, since the other way is the whole log. It may then give up a little sooner or later.
+func (r *run) countsAllAfter(earlier *Result) bool {
+	return earlier.Size <= r.uncounted() || earlier.Size == earlier.Origin.Size && earlier.Size <= r.firstCounted()
+}
+
 // replayUncounted takes base up to the first chunk that is counted, if it ends before that.
 func (r *run) replayUncounted(ctx context.Context, base *Result) (*Result, error) {
 	size := r.uncounted()

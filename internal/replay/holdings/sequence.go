@@ -216,6 +216,9 @@ func (s *Sequence) applyOther(w *Work, it *item) {
 // openEpochs applies the epochs that come before the entry at index.
 func (s *Sequence) openEpochs(index uint64) {
 	epochs := s.plan.Epochs()
+	if s.plan.LeavesClosed {
+		index = min(index, s.plan.Size-1)
+	}
 	for ; s.tally.Opened < len(epochs) && epochs[s.tally.Opened].Index <= index; s.tally.Opened++ {
 		s.alone.state.OpenEpoch(epochs[s.tally.Opened])
 	}

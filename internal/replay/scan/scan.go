@@ -55,6 +55,8 @@ type Scanner struct {
 	Plan *stage.Plan
 	// Checked spares checking some signatures again.
 	Checked stage.Checked
+	// Names has each chunk's Named filled in.
+	Names bool
 	// Stored may be nil. NewReader is called if a chunk cannot be had from there.
 	Stored    stage.Stored
 	NewReader func() stage.Reader
@@ -161,7 +163,7 @@ func (s *Scanner) fromStored(ctx context.Context, c *stage.Chunk, sink Sink, def
 		s.packed = new(packed)
 	}
 	return s.Stored.Offer(ctx, c.First/stage.ChunkSize, func(p *segment.Packed, want entry.Hash) bool {
-		s.sorter.begin(s.Plan, s.Checked, s.Verifiers, c)
+		s.sorter.begin(s, c)
 		verifier := s.sorter.verifier
 		if deferred {
 			verifier.WillDefer()
@@ -217,7 +219,7 @@ func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) err
 				rest = rest[:countWithin(rest, splitter.PieceBytes())]
 			}
 			c.End = c.First + uint64(len(rest))
-			s.sorter.begin(s.Plan, s.Checked, s.Verifiers, c)
+			s.sorter.begin(s, c)
 			s.plain.scan(&s.sorter, rest)
 			s.sorter.sizes.measure(c)
 			sink.Filled(c)

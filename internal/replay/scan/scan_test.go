@@ -270,7 +270,7 @@ func TestAStampTooOldForATupleIsKeptWhole(t *testing.T) {
 		change := entry.Change{Stamp: entry.Stamp{Seen: seen}, Op: op, Signatures: make([]entry.Signature, 1)}
 		var s sorter
 		c := &stage.Chunk{First: index, End: index + 1}
-		s.begin(newPlan(1), stage.Checked{}, nil, c)
+		s.begin(&Scanner{Plan: newPlan(1)}, c)
 		new(plain).scan(&s, [][]byte{change.Bytes()})
 		if got := spell(c, c.Records[0])[0]; got.ID != change.ID() || got.isTuple != fits {
 			t.Errorf("a change that saw %d became %+v", seen, got)

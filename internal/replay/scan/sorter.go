@@ -19,6 +19,9 @@ type sorter struct {
 	chunk   *stage.Chunk
 	// mayVoid says that a ruling could name a change of the chunk.
 	mayVoid bool
+	// names is as in Scanner, and holders is memory for that.
+	names   bool
+	holders []entry.HolderID
 	sizes   sizes
 
 	verifier *batch.Verifier
@@ -38,15 +41,17 @@ type sorter struct {
 type queued struct{ place, n uint16 }
 
 // begin empties c, and makes it the chunk in hand.
-func (s *sorter) begin(plan *stage.Plan, checked stage.Checked, group *batch.Group, c *stage.Chunk) {
+func (s *sorter) begin(of *Scanner, c *stage.Chunk) {
+	plan, checked := of.Plan, of.Checked
 	if s.verifier == nil {
-		s.verifier = group.New()
+		s.verifier = of.Verifiers.New()
 		s.decoder.Reuse = true
 	}
 	c.Reset(plan, c.First, c.End)
 	s.sizes.reserve(c)
 	c.Bad = append(c.Bad, checked.Within(c.First, c.End)...)
 	s.plan, s.checked, s.chunk, s.mayVoid = plan, checked, c, plan.MayVoid(c.End-1)
+	s.names = of.Names
 }
 
 // isFresh reports whether the signatures at a place have yet to be checked.
@@ -67,6 +72,7 @@ func (s *sorter) parse(place uint16, b []byte) (body []byte) {
 	} else if !part && (!seal || s.plan.Seals) {
 		if s.plan.Shards == 0 || entry.TypeOf(b) != entry.TypeImport || !s.addImport(place, b) {
 			s.chunk.Ordered = s.roomFor(s.chunk.Ordered, place, len(b), 1).AddOther(place, b)
+			s.nameImported(place, b)
 		}
 		if s.chunk.Changes == 0 {
 			s.chunk.Leading++
@@ -79,6 +85,7 @@ func (s *sorter) parse(place uint16, b []byte) (body []byte) {
 func (s *sorter) addWhole(place uint16, body []byte) {
 	c, id := s.chunk, entry.BodyID(body)
 	c.NoteChange(c.Index(place))
+	s.nameParties(place, &id)
 	isRoutine := s.plan.Shards > 0 && (!s.mayVoid || !s.plan.Voids(id)) && c.AddRoutine(s.plan, place, &s.change)
 	if !isRoutine {
 		s.list(place, &id, body)

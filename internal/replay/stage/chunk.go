@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sort"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/codec"
@@ -33,6 +34,9 @@ type Chunk struct {
 	Gaps Gaps
 	// Documents are those that changes name, valid or not, unless their signatures were known.
 	Documents []Document
+	// Named has, in order, the holders for which each entry counts, as in bases.Names, but for those of
+	// the tuples with a Shape. It is empty unless the scan was asked for it, and never crosses a network.
+	Named []Named
 
 	// Ordered and Routines are, between them, every entry but holes, epoch parts, seals and
 	// record changes (see Plan). A plan with no shards has no Routines.
@@ -53,6 +57,22 @@ type Seal struct {
 	Root  [32]byte
 }
 
+// Named is a holder that the entry at a place names.
+type Named struct {
+	Place  uint16
+	Holder entry.HolderID
+}
+
+const namedSize = 34
+
+// NamedAt returns the part of Named for the entry at index.
+func (c *Chunk) NamedAt(index uint64) []Named {
+	from := func(index uint64) int {
+		return sort.Search(len(c.Named), func(i int) bool { return c.Index(c.Named[i].Place) >= index })
+	}
+	return c.Named[from(index):from(index+1)]
+}
+
 // NoteChange counts the next well-formed change.
 func (c *Chunk) NoteChange(index uint64) {
 	if c.Changes == 0 {
@@ -68,7 +88,7 @@ const WordSize = len(entry.HolderID{}) + len(sig.PublicKey{})
 func (c *Chunk) Reset(p *Plan, first, end uint64) {
 	*c = Chunk{
 		First: first, End: end, Context: p.ContextAt(end - 1),
-		Seals: c.Seals[:0], Bad: c.Bad[:0], Documents: c.Documents[:0], Ordered: c.Ordered[:0], Records: slices.Grow(c.Records[:0], p.Shards)[:p.Shards],
+		Seals: c.Seals[:0], Bad: c.Bad[:0], Documents: c.Documents[:0], Named: c.Named[:0], Ordered: c.Ordered[:0], Records: slices.Grow(c.Records[:0], p.Shards)[:p.Shards],
 		Routines: Routines{c.Routines.List[:0], c.Routines.Names[:0]},
 	}
 	for i, b := range c.Records {
@@ -78,7 +98,7 @@ func (c *Chunk) Reset(p *Plan, first, end uint64) {
 
 // Memory is about how many bytes c holds.
 func (c *Chunk) Memory() int {
-	size := cap(c.Ordered) + c.Routines.Memory()
+	size := cap(c.Ordered) + namedSize*cap(c.Named) + c.Routines.Memory()
 	for i := range c.Records {
 		b := &c.Records[i]
 		size += tupleSize*cap(b.Tuples) + cap(b.Fields) + cap(b.Whole)

@@ -43,6 +43,8 @@ type Plan struct {
 	IgnoreIrregular bool
 	// OnlyAuthority has no change judged or applied at any number. Workers are never told of it.
 	OnlyAuthority bool
+	// LeavesClosed opens no epoch that begins at Size. Workers are never told of it.
+	LeavesClosed bool
 	// CostLimit may be nil.
 	CostLimit *CostLimit
 	// Seed is secret, so that no history can be shaped to crowd one shard.
