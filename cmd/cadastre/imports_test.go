@@ -16,7 +16,7 @@ var layers = []struct{ name, packages string }{
 	{"formats", "entry number rules sig state trie verdict internal/base/codec internal/registry/fields internal/registry/routes internal/registry/rpsl internal/base/spans"},
 	{"verifiers", "api certificate checkpoint history notice receipt trust internal/registry/approval internal/crypto/batch internal/incident/dispute internal/crypto/keyfile internal/registry/keyring internal/node/operators internal/node/recipient internal/registry/signers"},
 	{"client", "client internal/registry/routes/draft"},
-	{"storage", "internal/store/archive internal/store/backup internal/store/statefile internal/store/statesync"},
+	{"storage", "internal/store/archive internal/store/backup internal/store/basestore internal/store/statefile internal/store/statesync"},
 	{"parts", "internal client/watch"},
 	{"audit", "internal/incident/audit internal/incident/head internal/incident/explain internal/incident/leads internal/incident/disputes internal/incident/mentions internal/incident/report internal/incident/notices internal/incident/findings internal/incident/workdir internal/incident/documents internal/incident/sources internal/incident/ruling internal/incident/seals internal/incident/settle internal/incident/monitor internal/incident/recheck internal/provenlog"},
 	{"jobs", "internal/registry/exporter internal/node/follower internal/incident/memberkeys internal/incident/recovery internal/incident/upkeep internal/node/replica"},

@@ -33,6 +33,7 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/node/mirror/basekeep"
 	"meridian.example/cadastre/internal/node/mirror/proof"
 	"meridian.example/cadastre/internal/node/operators"
 	"meridian.example/cadastre/internal/node/server/logindex"
@@ -46,6 +47,7 @@ import (
 
 // What a mirror's directory holds besides an archive.
 const (
+	basesDir     = "bases"    // see package basekeep
 	branchesDir  = "branches" // archives that were set aside
 	fetchingFile = "fetching" // exists until all that a seed lacked has arrived
 )
@@ -76,6 +78,7 @@ type Mirror struct {
 	unstored  shortfall
 	verdicts  *verdictKeeper
 	erasures  *erasureKeeper
+	bases     *basekeep.Keeper
 	tiled     *tiledLogs
 	// saved is the size up to which the log is known to be fully cosigned, in any
 	// epoch, or is a recovery's head. An upkeep's head does not count.
@@ -135,6 +138,7 @@ func Open(config Config) (*Mirror, error) {
 		return nil, errors.Join(err, m.Close())
 	}
 	m.erasures.load()
+	m.openBases()
 	return m, nil
 }
 
@@ -235,6 +239,7 @@ func (m *Mirror) Run(ctx context.Context) {
 	wg.Go(func() { m.verdicts.run(ctx) })
 	wg.Go(func() { m.erasures.learn(ctx, m.otherMirrors) })
 	wg.Go(func() { m.keepCertificates(ctx) })
+	wg.Go(func() { m.bases.Run(ctx) })
 	client := cosign.NewClient(m.config.Dial)
 	defer client.Close()
 	if m.store.Relearn(ctx, client) == nil {

@@ -42,7 +42,7 @@ const uploadRoom = witness.UploadRoom + 32<<20
 // Handler returns all of the mirror's calls.
 func (m *Mirror) Handler() http.Handler {
 	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey }).OnlyAt(m.config.Key.Public())
-	return leaderApart(logKey, witness.NewPort(uploadRoom, m.tables(logKey)...))
+	return m.basesApart(leaderApart(logKey, witness.NewPort(uploadRoom, m.tables(logKey)...)))
 }
 
 // tables returns all routes. Those under an origin's hash would conflict with the first table's.

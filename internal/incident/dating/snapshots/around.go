@@ -25,8 +25,11 @@ type Reader struct {
 }
 
 // NewReader returns a reader that has asked nobody yet.
-func NewReader() *Reader {
-	return &Reader{client: cosign.NewClient(nil), limit: readerLimit, silent: map[string]bool{}}
+func NewReader() *Reader { return ReaderOver(cosign.NewClient(nil)) }
+
+// ReaderOver is NewReader with the caller's client.
+func ReaderOver(client *cosign.Client) *Reader {
+	return &Reader{client: client, limit: readerLimit, silent: map[string]bool{}}
 }
 
 // Close drops idle connections.
