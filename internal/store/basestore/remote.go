@@ -155,3 +155,9 @@ func (r Remote) Lacks(ctx context.Context, b *bases.Base) (lacking []bases.Piece
 	}
 	return lacking, nil
 }
+
+// Holds reports whether the mirror says that it has every piece of a base. It fails as Lacks does.
+func (r Remote) Holds(ctx context.Context, id trust.BaseID) (bool, error) {
+	marks, err := r.get(ctx, LackingPath+id.Digest.String(), bases.MaxTextBytes)
+	return len(marks) > 0 && !bytes.ContainsRune(marks, Lacking), err
+}
