@@ -11,8 +11,8 @@ import (
 
 func TestEveryFieldOfAPlanReachesTheWorkers(t *testing.T) {
 	// Earlier is fetched apart, only the holdings read SeenBy, and each shard has a CostLimit of its own.
-	// A replay with OnlyAuthority is never spread.
-	apart := []string{"Earlier", "SeenBy", "OnlyAuthority", "CostLimit"}
+	// A replay with OnlyAuthority or LeavesClosed is never spread.
+	apart := []string{"Earlier", "SeenBy", "OnlyAuthority", "LeavesClosed", "CostLimit"}
 	for field := range reflect.TypeFor[stage.Plan]().Fields() {
 		_, sent := reflect.TypeFor[plan]().FieldByName(field.Name)
 		if field.IsExported() && !sent && !slices.Contains(apart, field.Name) {
