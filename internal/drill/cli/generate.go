@@ -74,6 +74,7 @@ func generateCommand() *cobra.Command {
 	flags.IntVar(&options.RecordFactor, "record-factor", 1, "multiply the number of records, by up to 10")
 	flags.IntVar(&options.Records, "records", 0, "found the registry with an import of this many records (default: 167 for each of --holders)")
 	flags.IntVar(&options.Holders, "holders", 0, "how many holders that import has (default: one for 167 records)")
+	flags.IntVar(&options.Years, "years", 0, "how many years the changes stand for, of which the intrusion takes three months (default 6)")
 	flags.Uint32Var(&options.Rules, "rules", 0, "the version of the rules, if not the newest; release 0.3.0 can recover version 2")
 	flags.IntVar(&options.Witnesses, "witnesses", 0, "how many witnesses (default 40)")
 	cmd.Flags().BoolVar(&options.OldKind, "old-kind", false, "write the history as release 0.7.0 did: its witnesses cosign at first sight, with no votes and no escrow")

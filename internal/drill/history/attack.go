@@ -44,6 +44,7 @@ const (
 	StolenKeys     = "stolen-keys"
 	LyingWitnesses = "lying-witnesses"
 	SecondRecovery = "second-recovery"
+	Board          = "board"
 )
 
 const everyChunkDamaged = "every-chunk-damaged"
@@ -87,6 +88,7 @@ func attacks() []attack {
 		{name: "lying-mirror", about: "one of the two mirrors that saved the last round answers with a rival", ending: lyingMirror},
 		{name: "stolen-custodian", about: "the custodian's key edits, sells and claims custodial holders, and a ruling undoes that", script: stolenCustodian},
 		{name: "as-sets", about: "the forged contact replaces AS sets, and sells their AS numbers", script: forgedSets, leastRules: rules.SetsVersion},
+		{name: Board, about: "as stolen-keys, with one more key that was stolen 150 days ago, and no second intrusion", script: boardsIncident},
 	}
 }
 

@@ -71,7 +71,7 @@ func (w *world) diskNeeded(parts int) uint64 {
 	} else if w.Attack != Standard {
 		perChange = 175 // rewritten copies, or longer changes
 	}
-	if w.Records > 0 && (w.Attack == Standard || w.Attack == StolenKeys) {
+	if w.Records > 0 && (w.Attack == Standard || w.Attack == StolenKeys || w.Attack == Board) {
 		perChange = 125
 	}
 	// Altering a document gives the replicas and backups a pack of their own.

@@ -44,6 +44,7 @@ type act int
 const (
 	actOpening act = iota
 	actBefore
+	actOldTheft
 	actIntrusion
 	actTail
 	acts
@@ -71,14 +72,19 @@ func newPlot(w *world, script func(*plot)) (*plot, error) {
 		return p
 	}
 	n := run([acts]window{}).counts
-	// The intrusion takes the last 4% of the history: three months of six years.
-	length := max(w.Changes/25, n[actIntrusion]*5/4)
-	if need := n[actOpening] + n[actBefore] + length; need > w.Changes*2/3 {
+	// The intrusion takes the last three months: 4% of six years.
+	length := max(w.Changes*usualYears/(25*w.years()), n[actIntrusion]*5/4)
+	reach := length
+	if n[actOldTheft] > 0 {
+		reach = max(w.ChangesIn(OldTheftDays), length+n[actOldTheft])
+	}
+	if need := n[actOpening] + n[actBefore] + reach; need > w.Changes*2/3 {
 		return nil, fmt.Errorf("%d changes are too few for this attack: ask for at least %d", w.Changes, need*3/2)
 	}
 	return run([acts]window{
 		actOpening:   {0, n[actOpening], n[actOpening]},
-		actBefore:    {n[actOpening], w.Changes - length, n[actBefore]},
+		actBefore:    {n[actOpening], w.Changes - reach, n[actBefore]},
+		actOldTheft:  {w.Changes - reach, w.Changes - length, n[actOldTheft]},
 		actIntrusion: {w.Changes - length, w.Changes, n[actIntrusion]},
 	}), nil
 }

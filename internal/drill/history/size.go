@@ -13,8 +13,22 @@ import (
 // LogBytes returns what the entries from first on take in a mirror's copy of a log of that size, with their hashes and hints.
 // The whole is exact. The entries of a part each count as the average of their segment, or of the last one if they are in none yet.
 func (d Dir) LogBytes(first, size uint64) (bytes uint64, err error) {
-	dir, stored := archive.LogDir(d.Copy(Name("mirror", 0))), size-size%segment.ChunkSize
-	if first == 0 || stored == 0 {
+	if first == 0 {
+		return machine.DiskUsed(d.mirroredLog())
+	}
+	return d.bytesOfPart(first, size, ".seg", ".hints")
+}
+
+// EntryBytes is LogBytes without the hints, which only save a reader some computing.
+func (d Dir) EntryBytes(first, size uint64) (bytes uint64, err error) {
+	return d.bytesOfPart(first, size, ".seg")
+}
+
+func (d Dir) mirroredLog() string { return archive.LogDir(d.Copy(Name("mirror", 0))) }
+
+func (d Dir) bytesOfPart(first, size uint64, extensions ...string) (bytes uint64, err error) {
+	dir, stored := d.mirroredLog(), size-size%segment.ChunkSize
+	if stored == 0 {
 		bytes, err = machine.DiskUsed(dir)
 		return uint64(float64(bytes) * float64(size-first) / float64(size)), err
 	}
@@ -22,8 +36,8 @@ func (d Dir) LogBytes(first, size uint64) (bytes uint64, err error) {
 		n := min(at, stored-1) / segment.Size
 		end := min(size, at-at%segment.Size+segment.Size)
 		name := filepath.Join(dir, segment.Name(n))
-		for _, path := range []string{name, strings.TrimSuffix(name, filepath.Ext(name)) + ".hints"} {
-			info, err := os.Stat(path)
+		for _, extension := range extensions {
+			info, err := os.Stat(strings.TrimSuffix(name, filepath.Ext(name)) + extension)
 			if err != nil {
 				return 0, err
 			}

@@ -13,8 +13,13 @@ import (
 func standard(p *plot) { tell(p, 0) }
 
 // stolenKeys adds what only a ruling can undo.
-func stolenKeys(p *plot) {
-	tell(p, int(min(1+p.Changes/10_000, 20)), stolenRegistrarKey, stolenHolderKey, coercedSale)
+func stolenKeys(p *plot) { tellStolenKeys(p) }
+
+// boardsIncident adds a theft from long before the intrusion.
+func boardsIncident(p *plot) { tellStolenKeys(p, oldTheft) }
+
+func tellStolenKeys(p *plot, more ...story) {
+	tell(p, int(min(1+p.Changes/10_000, 20)), append([]story{stolenRegistrarKey, stolenHolderKey, coercedSale}, more...)...)
 	p.ruling.Stolen = append(p.ruling.Stolen, rules.Theft{Key: p.registrars[2].Public, From: p.review[0], Except: p.excepted})
 }
 
@@ -56,6 +61,36 @@ func stolenHolderKey(t *theft) func() {
 		t.later(func() { t.edit(backdoor, kept, "remarks").byForgedContact(added) })
 		t.later(func() { t.edit(holder, kept, "netname") })
 	}
+}
+
+// OldTheftDays is how long before the end of a [Board] history a member's key was stolen.
+const OldTheftDays = 150
+
+// oldTheft is told once. Its steps are spread over the two months before the intrusion, so a ruling must
+// undo what was validly signed both before and after the trustees last sat.
+func oldTheft(t *theft) func() {
+	if t.longAgo != nil {
+		return func() {}
+	}
+	holder := t.member("ROBBED-LONG-AGO")
+	robbed, backdoor := holder.with(t.newKey()), holder.with(t.newKey())
+	buyer, _ := t.twoBuyers()
+	r := t.spare.take(0)
+	kept, sold := halves(r)
+	t.addContact(holder, robbed.key)
+	t.sell(t.pool(), holder, r)
+	t.create(robbed, kept)
+	t.holds(holder, r)
+	var added *step
+	t.longAgo = func() {
+		first := t.edit(robbed, kept, "descr").voided()
+		t.ruling.Stolen = append(t.ruling.Stolen, rules.Theft{Key: robbed.key.Public, From: first.at.index()})
+		added = t.addContact(robbed, backdoor.key).voided()
+		sale := t.sell(robbed, buyer, sold).voided()
+		t.create(buyer, sold).onBadTitle(sale)
+		t.edit(holder, kept, "netname")
+	}
+	return func() { t.edit(backdoor, kept, "remarks").byForgedContact(added) }
 }
 
 // coercedSale is signed with the right keys, and the ruling voids it alone.

@@ -20,6 +20,8 @@ type theft struct {
 
 	// The victim's space and the pool's spare space, in parcels of one /24 or /48.
 	estate, spare parcels
+	// longAgo, if set, is what happens from OldTheftDays before the end until the intrusion.
+	longAgo func()
 }
 
 // parcels hands out consecutive prefixes of one length.
@@ -75,6 +77,10 @@ func tell(p *plot, times int, stories ...story) {
 		for _, s := range stories {
 			parts = append(parts, s(t))
 		}
+	}
+
+	if p.act = actOldTheft; t.longAgo != nil {
+		t.longAgo()
 	}
 
 	p.act = actIntrusion

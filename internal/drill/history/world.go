@@ -34,7 +34,17 @@ type Options struct {
 	Witnesses int `json:"witnesses,omitempty"`
 	// OldKind founds the registry as release 0.7.0 did, with no votes and no escrow. Earlier Rules imply it.
 	OldKind bool `json:"old_kind,omitempty"`
+	// Years is how many the changes stand for, or 0 for 6. It sets the share of them that the intrusion takes.
+	Years int `json:"years,omitempty"`
 }
+
+const usualYears, maxYears = 6, 100
+
+func (o Options) years() uint64 { return uint64(cmp.Or(o.Years, usualYears)) }
+
+// ChangesIn returns how many changes stand for so many days. The simulated clock agrees at 100 million
+// changes a year, and a smaller history is a scale model.
+func (o Options) ChangesIn(days int) uint64 { return o.Changes * uint64(days) / (365 * o.years()) }
 
 // WitnessCount returns how many witnesses the history has.
 func (o Options) WitnessCount() int { return cmp.Or(o.Witnesses, 40) }
@@ -110,6 +120,9 @@ func newWorld(o Options) (*world, error) {
 	}
 	if o.RecordFactor < 1 || o.RecordFactor > 10 {
 		return nil, fmt.Errorf("cannot multiply the records by %d: ask for 1 to 10", o.RecordFactor)
+	}
+	if o.Years < 0 || o.Years > maxYears {
+		return nil, fmt.Errorf("a history cannot stand for %d years: ask for 1 to %d", o.Years, maxYears)
 	}
 	if o.DocumentSize < 0 || o.DocumentSize > entry.MaxDocument {
 		return nil, fmt.Errorf("a document cannot have %d bytes: ask for at most %d", o.DocumentSize, entry.MaxDocument)

@@ -84,14 +84,21 @@ type lane struct {
 
 // book gives n bytes the lane's next free time, and returns when the last of them is sent.
 func (l *lane) book(shape Shape, n int) time.Time {
-	l.bytes.Add(uint64(n))
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.bytes.Add(uint64(n))
 	if now := time.Now(); l.free.Before(now) {
 		l.free = now
 	}
 	l.free = l.free.Add(shape.Time(uint64(n)))
 	return l.free
+}
+
+// busy is how long the lane has been sending. What is booked and not yet sent is left out.
+func (l *lane) busy(shape Shape) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return shape.Time(l.bytes.Load()) - max(0, time.Until(l.free))
 }
 
 // New returns a link, which must be closed.
@@ -110,6 +117,12 @@ func Carry(ctx context.Context, from, to *Link, bytes int) error {
 
 // Pulled is how many bytes have been sent towards the machine, whether or not it read them.
 func (l *Link) Pulled() uint64 { return l.down.bytes.Load() }
+
+// Sent is how many bytes the machine has sent.
+func (l *Link) Sent() uint64 { return l.up.bytes.Load() }
+
+// Busy is how long the link has carried bytes so far, in each direction.
+func (l *Link) Busy() (down, up time.Duration) { return l.down.busy(l.shape), l.up.busy(l.shape) }
 
 // Close ends every connection.
 func (l *Link) Close() error {

@@ -12,6 +12,8 @@ type Share struct {
 	// Cores are the operating system's numbers for them.
 	Cores  []int
 	Memory uint64
+	// Meter, if set, counts what the share's programs use.
+	Meter *Meter
 }
 
 // Divide gives each count that many of this process's cores. If there are too few, some are given twice, and shared is true.
@@ -55,6 +57,10 @@ func (s Share) Run(cmd *exec.Cmd) (peak uint64, err error) {
 	}()
 	if err := <-started; err != nil {
 		return 0, err
+	}
+	if s.Meter != nil {
+		s.Meter.follow(cmd.Process.Pid)
+		defer func() { s.Meter.settle(cmd.Process.Pid, cmd.ProcessState) }()
 	}
 	// The peak that a child leaves behind is never below its parent's, so it is read while the child lives.
 	for tick := time.Tick(10 * time.Millisecond); ; {
