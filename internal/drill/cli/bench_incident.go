@@ -16,12 +16,13 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/link"
 	"meridian.example/cadastre/internal/drill/rehearsal"
+	"meridian.example/cadastre/internal/drill/timesheet"
 )
 
-// The trustees' links. Those who keep up with the log can do with less.
+// The trustees' links. Those who keep up with the log, or start from a base, can do with less.
 var (
-	coldLinks     = []string{"300@30ms", "100@150ms", "100@300ms"}
-	preparedLinks = []string{"100@30ms", "50@150ms", "15@300ms"}
+	coldLinks   = []string{"300@30ms", "100@150ms", "100@300ms"}
+	narrowLinks = []string{"100@30ms", "50@150ms", "15@300ms"}
 )
 
 type incidentFlags struct {
@@ -29,16 +30,24 @@ type incidentFlags struct {
 	operatorMachine, trusteeMachine, memberMachine string
 	operatorLink, memberLink                       string
 	trusteeLinks, homes                            []string
+	isBoard                                        bool
+	board                                          rehearsal.BoardOptions
+	sittingLink                                    string
 }
 
 func benchIncidentCommand() *cobra.Command {
 	var f incidentFlags
 	cmd := &cobra.Command{
-		Use:   "incident --dir D [--prepared]",
+		Use:   "incident --dir D [--prepared | --board]",
 		Short: "Time the whole runbook on a generated history, with each party on its own cores and link",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			f.Log, f.Prepared = progress.New(cmd.ErrOrStderr()), f.Prepared || cmd.Flags().Changed("prepared-ago")
+			if f.isBoard {
+				f.Board = &f.board
+			} else if given := cmd.Flags().Changed; given("sittings") || given("sitting-link") || given("updates") {
+				return errors.New("--sittings, --sitting-link and --updates belong to the board's incident: add --board")
+			}
 			if err := f.parseMeans(); err != nil {
 				return err
 			}
@@ -56,6 +65,10 @@ func benchIncidentCommand() *cobra.Command {
 	flags.StringVar((*string)(&f.Dir), "dir", "", "a directory that generate wrote")
 	flags.BoolVar(&f.Prepared, "prepared", false, "every party has followed the log until shortly before its end")
 	flags.Uint64Var(&f.PreparedAgo, "prepared-ago", 100_000, "like --prepared, but this many `changes` before the end, and at most half of them")
+	flags.BoolVar(&f.isBoard, "board", false, "the board's incident: past sittings, a new trustee, a lying mirror, a killed check, and updates until the fence")
+	flags.IntVar(&f.board.Sittings, "sittings", 3, "how many of the board's sittings, 90 days apart, are held before the clock")
+	flags.StringVar(&f.sittingLink, "sitting-link", "15@300ms", "the `MBIT@ROUND-TRIP` of the trustee whose last sitting is timed")
+	flags.IntVar(&f.board.Updates, "updates", 200, "how many updates members send each second until the fence")
 	flags.StringVar(&f.Order, "order", rehearsal.CheckFirst, "the order of work: check-first, as in the manual, or fence-first, in which trustees and replicas start late, as up to release 0.8.0")
 	flags.IntVar(&f.Replicas, "replicas", 1, "how many new replicas start; each goes on to copy the log")
 	flags.DurationVar(&f.WatchLimit, "watch-limit", 3*time.Minute, "stop the member's watch after this long; 0 for never")
@@ -65,7 +78,7 @@ func benchIncidentCommand() *cobra.Command {
 	flags.StringVar(&f.memberMachine, "member-machine", "2:1", "the member's `CORES:GIB`")
 	flags.StringVar(&f.operatorLink, "operator-link", "1000@80ms", "the operator's `MBIT@ROUND-TRIP`")
 	flags.StringSliceVar(&f.trusteeLinks, "trustee-links", nil,
-		fmt.Sprintf("one `MBIT@ROUND-TRIP` for all trustees, or three with commas (default %v, and prepared %v)", coldLinks, preparedLinks))
+		fmt.Sprintf("one `MBIT@ROUND-TRIP` for all trustees, or three with commas (default %v, and %v with --prepared or --board)", coldLinks, narrowLinks))
 	flags.StringVar(&f.memberLink, "member-link", "15@80ms", "the member's `MBIT@ROUND-TRIP`")
 	flags.StringSliceVar(&f.homes, "homes", nil, "`directories` on other disks, with commas, in which the operator and then each trustee in turn work (default: D/run)")
 	flags.BoolVar(&f.LinkCopies, "link-copies", false, "to spare the disk, replace each finished segment of an unbounded copy of the log by a link to the mirrors'")
@@ -82,8 +95,8 @@ func (f *incidentFlags) parseMeans() (err error) {
 	}
 	links := f.trusteeLinks
 	switch {
-	case len(links) == 0 && f.Prepared:
-		links = preparedLinks
+	case len(links) == 0 && (f.Prepared || f.isBoard):
+		links = narrowLinks
 	case len(links) == 0:
 		links = coldLinks
 	case len(links) != 1 && len(links) != len(f.Trustees):
@@ -93,12 +106,13 @@ func (f *incidentFlags) parseMeans() (err error) {
 	for i := range f.Trustees {
 		f.Trustees[i] = parse(f.trusteeMachine, links[i%len(links)])
 	}
+	f.board.Sitter = parse(f.trusteeMachine, f.sittingLink)
 	parties := []*rehearsal.Means{&f.Operator, &f.Trustees[0], &f.Trustees[1], &f.Trustees[2]}
 	if len(f.homes) > len(parties) {
 		return errors.New("--homes takes at most four directories: the operator's, and one for each trustee")
 	}
 	for i, dir := range f.homes {
-		parties[i].Under = dir
+		parties[i].Under, f.board.Sitter.Under = dir, dir
 	}
 	return err
 }
@@ -113,8 +127,15 @@ func differences(count int, dir history.Dir) error {
 
 func describeIncident(w io.Writer, r *rehearsal.IncidentResult) {
 	const mb = 1e6
-	fmt.Fprintf(w, "Served again after %.1f s, with writes stopped for %.1f s. The floor is %.1f s.\n", r.Seconds, r.WritesStopped, r.Floor)
-	fmt.Fprintf(w, "The log has %d changes (%s) in %.1f MB, of which %.1f MB were new.\n\n", r.Changes, r.Attack, float64(r.LogBytes)/mb, float64(r.NewBytes)/mb)
+	fmt.Fprintf(w, "Served again after %.1f s, with writes stopped for %.1f s.\n", r.Seconds, r.WritesStopped)
+	fmt.Fprintf(w, "That is %.2f times the floor of %.1f s, in which %s.\n", r.Seconds/r.Floor, r.Floor, r.FloorIs)
+	fmt.Fprintf(w, "The log has %d changes (%s) in %.1f MB, of which %.1f MB were new.\n", r.Changes, r.Attack, float64(r.LogBytes)/mb, float64(r.NewBytes)/mb)
+	if r.BoardResult != nil {
+		describeBoard(w, r.BoardResult)
+	}
+	fmt.Fprintln(w, "\nWhere the time went, in seconds:")
+	timesheet.Print(w, r.Timesheet)
+	fmt.Fprintln(w)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprint(table, "step\tseconds")
 	for _, p := range r.Parties {
@@ -145,4 +166,17 @@ func describeIncident(w io.Writer, r *rehearsal.IncidentResult) {
 	for _, line := range r.Wrong {
 		fmt.Fprintf(w, "  %s\n", line)
 	}
+}
+
+func describeBoard(w io.Writer, r *rehearsal.BoardResult) {
+	if s := r.Sitter; s != nil {
+		fmt.Fprintf(w, "The last sitting took %.1f s on the link %s: %.1f MB in and %.1f out, %.1f s of CPU, %d MiB of memory and %d MB of disk.\n",
+			r.Sitting, s.Link, float64(s.Pulled)/1e6, float64(s.Sent)/1e6, s.CPUSeconds, s.PeakMemory>>20, s.PeakDisk/1e6)
+	}
+	u := r.Updates
+	fmt.Fprintf(w, "Until the fence, %d updates were saved and %d failed: typically in %.0f ms, the slowest 1%% in over %.0f, and the slowest in %.0f.\n", u.Saved, u.Failed, u.P50, u.P99, u.Max)
+	if u.Failed > 0 {
+		fmt.Fprintf(w, "  The first failure: %.300s\n", u.FirstFailure)
+	}
+	fmt.Fprintf(w, "A mirror falsified %d replies, and died after %.1f s. The slowest trustee's check was killed after %.1f s.\n", r.FalseReplies, r.MirrorDied, r.CheckKilled)
 }

@@ -239,6 +239,19 @@ func (r *run) cadastreWatched(ctx context.Context, watch func(line string), comm
 	return cmd.ProcessState, err
 }
 
+// output runs one command, and returns what it printed. Its progress is shown only if it fails.
+func (r *run) output(ctx context.Context, args ...string) ([]byte, error) {
+	binary, err := r.cluster.Binary(ctx)
+	if err != nil {
+		return nil, err
+	}
+	out, err := exec.CommandContext(ctx, binary, args...).Output()
+	if failed, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = fmt.Errorf("cadastre %s: %w: %s", args[0], err, failed.Stderr[max(0, len(failed.Stderr)-2000):])
+	}
+	return out, err
+}
+
 // failure is the error of a command that has ended and whose output w has seen, if it failed.
 func (w *relay) failure(cmd *exec.Cmd, err error) error {
 	// An audit of these histories finds their intrusion, and says so by its status. One from before it leaves seals unchecked.

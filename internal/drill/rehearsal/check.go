@@ -58,13 +58,23 @@ func (r *run) checkFindings(ctx context.Context, a *attempt) error {
 	r.expect(a.audited == 0 || f.Resumed == a.audited, "the recovery went on from entry %d, and the audit had reached %d", f.Resumed, a.audited)
 	r.checkSources(f, a.kept)
 	r.checkDocuments(f)
-	truth, err := r.Dir.TrueState()
-	if err != nil {
+	if err := r.readTruth(); err != nil {
 		return err
 	}
-	r.truth = truth.Begin()
 	r.checkOutcome(a, f, e.Verdicts)
 	return r.checkCertificate(ctx, a)
+}
+
+// readTruth sets r.truth to the generated state, unless it is set.
+func (r *run) readTruth() error {
+	if r.truth != nil {
+		return nil
+	}
+	truth, err := r.Dir.TrueState()
+	if err == nil {
+		r.truth = truth.Begin()
+	}
+	return err
 }
 
 // checkOutcome compares a recovery's verdicts with those planted, and its state

@@ -15,21 +15,24 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/drill/cluster"
 )
 
 // moveMirrorsAway puts a relay before each mirror, which holds every request for one
 // round trip, and the first on a connection for two. It does not limit what is in flight,
 // as TCP's window would. The recovery's trust file and sources then name the relays.
-func (r *run) moveMirrorsAway() (err error) {
+func (r *run) moveMirrorsAway() error {
 	r.trust, r.relays = r.cluster.Trust, map[string]string{}
 	if r.Distance == 0 {
 		return nil
 	}
 	for _, n := range r.cluster.Mirrors {
-		if r.relays[n.Name], err = r.startRelay(n.URL); err != nil {
+		relay, err := r.startRelay(n.URL, nil)
+		if err != nil {
 			return err
 		}
-		n.Front = r.relays[n.Name]
+		n.Front = "http://" + relay.Addr
+		r.relays[n.Name] = n.Front
 	}
 	r.trust = r.scratch("distant.trust")
 	return r.writeTrust(r.trust, r.relays, r.cluster.ReplicaURLs())
@@ -37,11 +40,20 @@ func (r *run) moveMirrorsAway() (err error) {
 
 // announceRelays restarts the mirrors with their relays as their own addresses, or no document would pass through those.
 func (r *run) announceRelays(ctx context.Context) error {
-	mirrors := r.cluster.Mirrors
-	for _, n := range mirrors {
+	return r.restartMirrors(ctx, func(n *cluster.Node) error {
 		n.Front = r.relays[n.Name]
+		return nil
+	})
+}
+
+// restartMirrors changes each one while all are stopped.
+func (r *run) restartMirrors(ctx context.Context, change func(*cluster.Node) error) error {
+	mirrors := r.cluster.Mirrors
+	err := r.cluster.Stop(mirrors...)
+	for _, n := range mirrors {
+		err = errors.Join(err, change(n))
 	}
-	if err := errors.Join(r.cluster.Stop(mirrors...), r.cluster.Start(ctx, mirrors...)); err != nil {
+	if err := errors.Join(err, r.cluster.Start(ctx, mirrors...)); err != nil {
 		return err
 	}
 	return r.cluster.Wait(ctx, mirrors...)
@@ -61,19 +73,22 @@ func (r *run) writeTrust(path string, cosigners map[string]string, replicas []st
 
 type handshakeKey struct{}
 
-func (r *run) startRelay(to string) (string, error) {
+// startRelay returns a server whose Addr leads to a URL. If alter is set, it sees each reply first.
+func (r *run) startRelay(to string, alter func(*http.Response) error) (*http.Server, error) {
 	target, err := url.Parse(to)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = alter
 	transport := &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
 	proxy.Transport, proxy.BufferPool, proxy.ErrorLog = transport, new(relayBuffers), log.New(io.Discard, "", 0)
 	server := &http.Server{
+		Addr: listener.Addr().String(),
 		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
 			return context.WithValue(ctx, handshakeKey{}, sync.OnceFunc(func() { time.Sleep(r.Distance) }))
 		},
@@ -86,7 +101,7 @@ func (r *run) startRelay(to string) (string, error) {
 	}
 	go func() { _ = server.Serve(listener) }() // it ends when it is closed
 	r.closers = append(r.closers, closer(transport.CloseIdleConnections), server)
-	return "http://" + listener.Addr().String(), nil
+	return server, nil
 }
 
 // relayBuffers are large, since the relays share the machine with what is timed.

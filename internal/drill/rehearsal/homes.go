@@ -14,7 +14,6 @@ import (
 
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/segment"
@@ -74,10 +73,7 @@ func (in *incident) watchParties(ctx context.Context) {
 					in.abort(fmt.Errorf("linking the %s's copy: %w", p.name, err))
 				}
 			}
-			named, _ := machine.DiskUsed(p.home) // what it could not read is left out
-			unnamed, resident := machine.HeldUnder(p.home)
-			disk := named + unnamed + linked[p]
-			p.peakDisk = max(p.peakDisk, disk)
+			disk, resident := p.measureDisk(linked[p])
 			each = append(each, fmt.Sprintf("%s %d, %d, %d", p.name, p.link.Pulled()/1e6, resident>>20, disk/1e6))
 		}
 		if turn%reportEvery == 0 {

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/drill/timesheet"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/sig"
 )
@@ -39,6 +40,8 @@ type IncidentOptions struct {
 	WatchLimit time.Duration
 	// LinkCopies spares the disk: see linkCopies.
 	LinkCopies bool
+	// Board, if set, makes it the board's incident.
+	Board *BoardOptions
 
 	Operator, Member Means
 	Trustees         [history.TrusteeQuorum]Means
@@ -49,8 +52,9 @@ type IncidentResult struct {
 	// Seconds run from the first audit to the first verified lookup and acknowledged update, and WritesStopped from the fence.
 	Seconds       float64 `json:"seconds"`
 	WritesStopped float64 `json:"writes_stopped_s"`
-	// Floor is how long the slowest link of the operator and the trustees takes for NewBytes.
+	// Floor is the least time in which the operator and the trustees could pull what they need, and FloorIs says how it is counted.
 	Floor         float64  `json:"floor_s"`
+	FloorIs       string   `json:"floor_is"`
 	WrongVerdicts int      `json:"wrong_verdicts"`
 	Wrong         []string `json:"wrong,omitempty"`
 	// LogBytes is one stored copy of the log, with hashes and hints. NewBytes is the part that no party had seen.
@@ -60,6 +64,9 @@ type IncidentResult struct {
 	// Steps add up to Seconds. The clock has stopped for those Afterwards.
 	Steps      []StepResult `json:"steps"`
 	Afterwards []StepResult `json:"afterwards"`
+	// Timesheet says where each party's time went in each phase.
+	Timesheet []timesheet.Row `json:"timesheet"`
+	*BoardResult
 	// WatchGivenUp says that the member's watch was stopped at its limit, and would have pulled more.
 	WatchGivenUp bool `json:"watch_given_up"`
 
@@ -90,6 +97,9 @@ type incident struct {
 	operator, member *party
 	trustees         []*party
 	attempt          *attempt
+	sheet            *timesheet.Sheet
+	// board is nil unless this is the board's incident.
+	board *board
 	// documentKey is the file of the operator's key, which the mirrors list.
 	documentKey string
 	// seen is how many entries the member's watch had read before the recovery.
@@ -116,6 +126,8 @@ func RunIncident(ctx context.Context, o IncidentOptions) (*IncidentResult, error
 		return nil, fmt.Errorf("the order of work cannot be %.40q: use %s or %s", o.Order, FenceFirst, CheckFirst)
 	case o.Replicas < 1:
 		return nil, fmt.Errorf("%d replicas cannot serve: ask for at least one", o.Replicas)
+	case o.Board != nil && (o.Prepared || o.Order != CheckFirst):
+		return nil, fmt.Errorf("the board starts with nothing, and works in the order %s: leave out --prepared and --order", CheckFirst)
 	case expected.NeedsCut:
 		return nil, fmt.Errorf("after the %s attack an audit finds no head: recover this history with bench recover", expected.Attack)
 	}
@@ -136,10 +148,16 @@ func RunIncident(ctx context.Context, o IncidentOptions) (*IncidentResult, error
 	if o.Prepared {
 		in.result.NewChanges = min(o.PreparedAgo, expected.Changes/2)
 	}
+	if o.Board != nil {
+		if in.board, err = newBoard(in); err != nil {
+			return nil, err
+		}
+	}
+	generated := expected.Head.Size
 	if err := r.stage(ctx, in.perform); err != nil {
 		return nil, err
 	}
-	return &in.result, in.sumUp()
+	return &in.result, in.sumUp(generated)
 }
 
 const operatorKey = "operator"
@@ -152,6 +170,11 @@ func (in *incident) parties() []*party {
 func (in *incident) readers() []*party { return append([]*party{in.operator}, in.trustees...) }
 
 func (in *incident) perform(ctx context.Context) (err error) {
+	if in.board != nil {
+		if err := in.board.setUp(ctx); err != nil {
+			return err
+		}
+	}
 	if err := in.cast(ctx, in.options); err != nil {
 		return err
 	}
@@ -171,18 +194,38 @@ func (in *incident) perform(ctx context.Context) (err error) {
 			return fmt.Errorf("emptying the page cache: %w", err)
 		}
 	}
-	start := time.Now()
-	if in.result.Steps, err = in.follow(ctx, in.runbook()); err != nil {
+	if err := in.runTheClock(ctx); err != nil {
 		return err
 	}
-	in.result.Seconds, in.result.WritesStopped = time.Since(start).Seconds(), time.Since(in.fenced).Seconds()
-	in.Log.Printf("serving again after %.2f s, with writes stopped for %.2f s", in.result.Seconds, in.result.WritesStopped)
 	// The replicas are stopped as soon as may be, since each copies the whole log.
-	in.result.Afterwards, err = in.follow(ctx, []step{{"watch", in.watch}, {"look up the disputed blocks", in.checkAndStopReplicas}, {"documents", in.awaitCommands}})
+	in.result.Afterwards, err = in.follow(ctx, []step{
+		{name: "watch", do: in.watch}, {name: "look up the disputed blocks", do: in.checkAndStopReplicas}, {name: "documents", do: in.awaitCommands},
+	})
+	if err == nil && in.board != nil {
+		err = in.board.expectWhatWasLogged(ctx)
+	}
 	if err != nil {
 		return err
 	}
 	return in.checkFindings(ctx, in.attempt)
+}
+
+func (in *incident) runTheClock(ctx context.Context) (err error) {
+	var machines []timesheet.Machine
+	for _, p := range in.readers() {
+		machines, p.unclocked = append(machines, p.machine()), p.share.Meter.Read().CPU
+	}
+	in.sheet = timesheet.New(machines...)
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	in.background.Go(func() { in.sheet.Watch(watching) })
+	start := time.Now()
+	if in.result.Steps, err = in.follow(ctx, in.runbook()); err != nil {
+		return err
+	}
+	in.result.Seconds, in.result.WritesStopped, in.result.Timesheet = time.Since(start).Seconds(), time.Since(in.fenced).Seconds(), in.sheet.End()
+	in.Log.Printf("serving again after %.2f s, with writes stopped for %.2f s", in.result.Seconds, in.result.WritesStopped)
+	return nil
 }
 
 // cast gives every party its machine and its keys.
@@ -222,9 +265,7 @@ func (in *incident) prepare(ctx context.Context) error {
 	isLikeOperator := func(p *party) bool { return p != in.operator && p.disk == in.operator.disk }
 	return in.inThePast(ctx, in.result.NewChanges, func(past *run) error {
 		err := each(slices.DeleteFunc(in.readers(), isLikeOperator), func(ctx context.Context, p *party) error {
-			err := p.cadastre(ctx, nil, append([]string{"audit"}, in.auditFlags(p, past.cluster.Trust)...)...)
-			p.cpuSeconds = 0
-			return err
+			return p.cadastre(ctx, nil, append([]string{"audit"}, in.auditFlags(p, past.cluster.Trust)...)...)
 		})(ctx)
 		if err != nil {
 			return err
@@ -244,6 +285,9 @@ func (in *incident) prepare(ctx context.Context) error {
 func (in *incident) follow(ctx context.Context, steps []step) (results []StepResult, err error) {
 	for _, s := range steps {
 		in.Log.Printf("step: %s", s.name)
+		if s.phase != "" {
+			in.sheet.Step(s.phase, s.by...)
+		}
 		began, before := time.Now(), in.pulled()
 		if err := s.do(ctx); err != nil {
 			return nil, fmt.Errorf("in the step %q: %w", s.name, err)
@@ -304,21 +348,29 @@ func (in *incident) watch(ctx context.Context) error {
 	return nil
 }
 
-// sumUp completes the result once every command has ended.
-func (in *incident) sumUp() error {
+// sumUp completes the result once every command has ended. The generated history has so many entries.
+func (in *incident) sumUp(size uint64) (err error) {
 	r := &in.result
 	r.WrongVerdicts, r.Wrong = len(in.wrong), in.wrong[:min(len(in.wrong), wrongShown)]
 	r.Quarantined = in.run.result.Quarantined
 	for _, p := range in.parties() {
 		r.Parties = append(r.Parties, p.result())
 	}
-	var err1, err2 error
-	r.LogBytes, err1 = in.Dir.LogBytes(0, in.expected.Head.Size)
-	if r.NewBytes = r.LogBytes; r.Prepared {
-		r.NewBytes, err2 = in.Dir.LogBytes(in.seen, in.expected.Head.Size)
+	if r.LogBytes, err = in.Dir.LogBytes(0, size); err != nil {
+		return err
+	}
+	r.NewBytes = r.LogBytes
+	needs := func(*party) (uint64, string) { return r.NewBytes, "the log that it has not seen" }
+	if r.Prepared {
+		r.NewBytes, err = in.Dir.LogBytes(in.seen, size)
+	} else if in.board != nil {
+		needs = in.board.needs
 	}
 	for _, p := range in.readers() {
-		r.Floor = max(r.Floor, p.shape.Time(r.NewBytes).Seconds())
+		bytes, what := needs(p)
+		if seconds := p.shape.Time(bytes).Seconds(); seconds > r.Floor {
+			r.Floor, r.FloorIs = seconds, fmt.Sprintf("%s pulls %.1f MB at %v Mbit/s: %s", p.name, float64(bytes)/1e6, p.shape.Mbit, what)
+		}
 	}
-	return errors.Join(err1, err2)
+	return err
 }

@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -62,6 +63,35 @@ func TestAWholeIncidentEndsRightAndCountsEachPartysBytes(t *testing.T) {
 			if p.Pulled < least || p.PulledAfterFence == 0 || (early > handedOver) != readEarly || early == 0 && p.Name != "member" {
 				t.Errorf("%s: %+v", o.Order, p)
 			}
+		}
+	}
+}
+
+func TestTheBoardsIncidentEndsRightThroughItsFaultsAndUpdates(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	h := generate(t, history.Options{Changes: 20_000, Records: 1000, Holders: 20, Attack: history.Board, Seed: 1, Witnesses: 7})
+	near := Means{Computer: Computer{Cores: 2, Memory: 4 << 30}, Link: link.Shape{Mbit: 1000, RoundTrip: time.Millisecond}}
+	r, err := RunIncident(t.Context(), IncidentOptions{
+		Dir: h.Dir, Log: h.Log, Binary: h.Binary, Replicas: 1, Order: CheckFirst, Operator: near, Member: near, Trustees: [3]Means{near, near, near},
+		Board: &BoardOptions{Sittings: 0, Sitter: near, Updates: 20},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.WrongVerdicts > 0 || r.Quarantined == 0 {
+		t.Fatalf("%d of %d verdicts are wrong:\n%s", r.WrongVerdicts, r.Quarantined, strings.Join(r.Wrong, "\n"))
+	}
+	if r.Updates.Saved+r.Updates.Failed == 0 || r.MirrorDied == 0 || r.CheckKilled < r.MirrorDied {
+		t.Errorf("no update was answered, or a fault is missing: %+v", *r.BoardResult)
+	}
+	for _, row := range r.Timesheet {
+		sum := row.Computing + row.Transferring + row.OnDisk
+		for _, seconds := range row.Waiting {
+			sum += seconds
+		}
+		if math.Abs(sum-row.Seconds) > 1e-6 || row.Phase == gettingReady && (row.CPU == 0 || row.Pulled == 0 || row.Finished == 0) {
+			t.Errorf("a party's time does not add up, or it did nothing to get ready: %+v", row)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -18,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/link"
 	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/drill/timesheet"
 	"meridian.example/cadastre/internal/provenlog/owncopy"
 )
 
@@ -59,6 +62,7 @@ type PartyResult struct {
 
 	Pulled           uint64  `json:"pulled_bytes"`
 	PulledAfterFence uint64  `json:"pulled_after_fence_bytes"`
+	Sent             uint64  `json:"sent_bytes"`
 	PeakMemory       uint64  `json:"peak_memory_bytes"`
 	PeakDisk         uint64  `json:"peak_disk_bytes"`
 	CPUSeconds       float64 `json:"cpu_s"`
@@ -84,7 +88,8 @@ type party struct {
 	beforeFence    uint64
 	mu             sync.Mutex
 	peak, peakDisk uint64
-	cpuSeconds     float64
+	// unclocked is the processor time of its commands before the clock.
+	unclocked time.Duration
 }
 
 func (r *run) newParty(name string, means Means, cores []int) (*party, error) {
@@ -93,12 +98,12 @@ func (r *run) newParty(name string, means Means, cores []int) (*party, error) {
 		return nil, err
 	}
 	p := &party{
-		name: name, home: home, share: machine.Share{Cores: cores, Memory: means.Memory}, disk: means.Disk, stage: r,
+		name: name, home: home, share: machine.Share{Cores: cores, Memory: means.Memory, Meter: new(machine.Meter)}, disk: means.Disk, stage: r,
 		shape: means.Link, link: link.New(means.Link), cosigners: map[string]string{},
 	}
 	r.closers = append(r.closers, p.link)
 	for _, n := range r.cluster.Nodes() {
-		address, err := p.link.Relay(n.Address())
+		address, err := p.link.Relay(cmp.Or(r.fronts[n], n.Address()))
 		if err != nil {
 			return nil, err
 		}
@@ -164,21 +169,38 @@ func (p *party) runWatched(ctx context.Context, out io.Writer, watch func(line s
 	cmd.Stdout, cmd.Stderr = out, output
 	cmd.Env = append(cmd.Environ(), "CADASTRE_MEMORY="+p.file("memory"), owncopy.LimitVariable+"="+p.disk)
 	peak, err := p.share.Run(cmd)
-	if ended := cmd.ProcessState; ended != nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.peak, p.cpuSeconds = max(p.peak, peak), p.cpuSeconds+(ended.UserTime()+ended.SystemTime()).Seconds()
-	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.peak = max(p.peak, peak)
 	if err := output.failure(cmd, err); err != nil {
 		return fmt.Errorf("%w (see %s)", err, p.logFile())
 	}
 	return nil
 }
 
+func (p *party) machine() timesheet.Machine {
+	return timesheet.Machine{Name: p.name, Cores: len(p.share.Cores), Read: func() timesheet.Reading {
+		down, up := p.link.Busy()
+		return timesheet.Reading{Use: p.share.Meter.Read(), Pulled: p.link.Pulled(), Sent: p.link.Sent(), Down: down, Up: up}
+	}}
+}
+
+// measureDisk notes what the party's files take, with so many bytes that links have spared it. It returns that, and its commands' memory.
+func (p *party) measureDisk(linked uint64) (disk, resident uint64) {
+	named, _ := machine.DiskUsed(p.home) // what it could not read is left out
+	unnamed, resident := machine.HeldUnder(p.home)
+	disk = named + unnamed + linked
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.peakDisk = max(p.peakDisk, disk)
+	return disk, resident
+}
+
 // result needs all the party's commands to have ended.
 func (p *party) result() PartyResult {
 	return PartyResult{
 		Name: p.name, Cores: len(p.share.Cores), MemoryLimit: p.share.Memory, Link: p.shape.String(),
-		Pulled: p.link.Pulled(), PulledAfterFence: p.link.Pulled() - p.beforeFence, PeakMemory: p.peak, PeakDisk: p.peakDisk, CPUSeconds: p.cpuSeconds,
+		Pulled: p.link.Pulled(), PulledAfterFence: p.link.Pulled() - p.beforeFence, Sent: p.link.Sent(), PeakMemory: p.peak, PeakDisk: p.peakDisk,
+		CPUSeconds: (p.share.Meter.Read().CPU - p.unclocked).Seconds(),
 	}
 }

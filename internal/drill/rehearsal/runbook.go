@@ -28,9 +28,19 @@ const (
 
 // A step is one line of the runbook. The next begins when everybody has finished it.
 type step struct {
-	name string
-	do   func(context.Context) error
+	// phase is empty for a step after the clock. by has the names of those for whom it waits.
+	phase, name string
+	by          []string
+	do          func(context.Context) error
 }
+
+// The phases of the clock.
+const (
+	gettingReady = "get ready"
+	drafting     = "fence and draft"
+	signing      = "check and sign"
+	opening      = "open and serve"
+)
 
 // runbook is all that the clock times. Each step uses only what the manual tells its party to do.
 func (in *incident) runbook() []step {
@@ -38,19 +48,31 @@ func (in *incident) runbook() []step {
 	if in.options.Order == CheckFirst {
 		look, signFence, checkRecord = in.startEverybody, in.signFenceOnceReady, in.feedWaitingCheck
 	}
-	steps := []step{{"audit", look}}
+	operator := []string{in.operator.name}
+	steps := []step{{gettingReady, "audit", operator, look}}
 	if in.attempt.ruling != "" {
-		steps = append(steps, step{"rule", in.rule})
+		steps = append(steps, step{gettingReady, "rule", operator, in.rule})
 	}
 	return append(steps,
-		step{"draft the fence", in.startRecover},
-		step{"get ready, and sign it", each(in.trustees, signFence)},
-		step{"send the fence", in.awaitFence},
-		step{"draft the record", in.awaitRecord},
-		step{"check and sign", each(in.trustees, checkRecord)},
-		step{"open the epoch", in.awaitSeed},
-		step{"serve", in.serve},
+		step{gettingReady, "draft the fence", operator, in.startRecover},
+		in.trusteesStep(gettingReady, "get ready, and sign it", signFence),
+		step{drafting, "send the fence", operator, in.awaitFence},
+		step{drafting, "draft the record", operator, in.awaitRecord},
+		in.trusteesStep(signing, "check and sign", checkRecord),
+		step{opening, "open the epoch", operator, in.awaitSeed},
+		step{opening, "serve", []string{"replica"}, in.serve},
 	)
+}
+
+func (in *incident) trusteesStep(phase, name string, do func(context.Context, *party) error) step {
+	var names []string
+	for _, p := range in.trustees {
+		names = append(names, p.name)
+	}
+	return step{phase, name, names, each(in.trustees, func(ctx context.Context, p *party) error {
+		defer in.sheet.Finished(p.name)
+		return do(ctx, p)
+	})}
 }
 
 // each has parties do something, all at once.
@@ -88,13 +110,10 @@ const (
 // startEverybody has the trustees' checks and the new replicas wait, while the operator audits.
 func (in *incident) startEverybody(ctx context.Context) (err error) {
 	for _, p := range in.trustees {
-		args := append(trusteeArgs(p, "check", recordFile), "--wait", "--dir", p.dir())
-		if in.attempt.ruling != "" {
-			args = append(args, "--ruling", p.file(rulingFile))
-		}
-		p.waiting = p.start(ctx, &in.background, func(line string) bool {
-			return strings.Contains(line, "ready:") && (in.attempt.ruling == "" || strings.Contains(line, "under the ruling"))
-		}, args...)
+		in.startCheck(ctx, p)
+	}
+	if in.board != nil {
+		in.board.strike(ctx)
 	}
 	if in.deliver, err = in.startWaitingReplicas(ctx, in.attempt); err != nil {
 		return err
@@ -103,6 +122,16 @@ func (in *incident) startEverybody(ctx context.Context) (err error) {
 		return err
 	}
 	return in.audit(ctx)
+}
+
+func (in *incident) startCheck(ctx context.Context, p *party) {
+	args := append(trusteeArgs(p, "check", recordFile), "--wait", "--dir", p.dir())
+	if in.attempt.ruling != "" {
+		args = append(args, "--ruling", p.file(rulingFile))
+	}
+	p.waiting = p.start(ctx, &in.background, func(line string) bool {
+		return strings.Contains(line, "ready:") && (in.attempt.ruling == "" || strings.Contains(line, "under the ruling"))
+	}, args...)
 }
 
 // deliverOverTheLink names the waiting replicas as the operator reaches them.
@@ -158,6 +187,9 @@ func (in *incident) awaitFence(ctx context.Context) error {
 }
 
 func (in *incident) awaitRecord(ctx context.Context) error {
+	if in.board != nil {
+		defer in.board.stopEdits() // members do not know of the fence, and so race with it
+	}
 	return in.await(ctx, recordFile, fileExists)
 }
 
@@ -181,6 +213,9 @@ func (in *incident) signFence(ctx context.Context, p *party) error {
 }
 
 func (in *incident) signFenceOnceReady(ctx context.Context, p *party) error {
+	if in.board != nil {
+		in.board.awaitFaultsOf(p)
+	}
 	if err := p.waiting.await(ctx, "said that it is ready", p.waiting.hasSaid.Load); err != nil {
 		return err
 	}

@@ -26,7 +26,8 @@ type run struct {
 	expected *history.Expected
 	result   *Result
 	wrong    []string
-	truth    *state.Txn
+	// truth is the state that the changes that stand lead to, once a check has read it.
+	truth *state.Txn
 
 	cluster *cluster.Cluster
 	workers []*cluster.Node
@@ -37,6 +38,8 @@ type run struct {
 	// trust is the recovery's trust file, and relays has the URL of each distant mirror.
 	trust  string
 	relays map[string]string
+	// fronts has the address of whatever stands between a node and the parties' links.
+	fronts map[*cluster.Node]string
 	// nodes may set how many replicas there are, and alter the nodes' commands.
 	nodes cluster.Options
 	// abort ends an incident as soon as any party has failed.

@@ -19,19 +19,28 @@ type waitingCommand struct {
 	// ended is closed once err is set.
 	ended chan struct{}
 	err   error
+	stop  context.CancelCauseFunc
+}
+
+// kill ends the command as a crash would.
+func (c *waitingCommand) kill() {
+	c.stop(errKilled)
+	<-c.ended
 }
 
 // start runs a command in the background, and shows its progress to isAwaited until that reports true.
 func (p *party) start(ctx context.Context, background *sync.WaitGroup, isAwaited func(line string) bool, args ...string) *waitingCommand {
 	c := &waitingCommand{name: fmt.Sprintf("%s's cadastre %s", p.name, args[0]), ended: make(chan struct{})}
+	ctx, c.stop = context.WithCancelCause(ctx)
 	background.Go(func() {
 		defer close(c.ended)
+		defer c.stop(nil)
 		c.err = p.runWatched(ctx, nil, func(line string) {
 			if !c.hasSaid.Load() {
 				c.hasSaid.Store(isAwaited(line))
 			}
 		}, args)
-		if c.err != nil {
+		if c.err != nil && !errors.Is(context.Cause(ctx), errKilled) {
 			p.stage.abort(fmt.Errorf("%s: %w", p.name, c.err))
 		}
 	})

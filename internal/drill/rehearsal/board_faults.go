@@ -1,0 +1,103 @@
+package rehearsal
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/cadastre/internal/drill/cluster"
+)
+
+// strike starts the members' updates, and the faults. Those go by the progress of the slowest trustee, so
+// that they come at the same point at any size: the mirror dies at a third, and that trustee's check at a half.
+func (b *board) strike(ctx context.Context) {
+	in, began := b.in, time.Now()
+	b.serving.sendEdits(ctx, &in.background, b.Updates)
+	victim := b.slowest()
+	needed, _ := b.needs(victim)
+	reach := func(bytes uint64) error {
+		check := victim.waiting
+		return check.await(ctx, "pulled its part", func() bool { return victim.link.Pulled() >= bytes || check.hasSaid.Load() })
+	}
+	in.background.Go(func() {
+		defer close(b.struck)
+		err := reach(needed / 3)
+		if err == nil {
+			in.Log.Printf("fault: the lying mirror dies")
+			b.result.MirrorDied = time.Since(began).Seconds()
+			err = errors.Join(in.cluster.Kill(b.liar.node), b.liar.relay.Close(), reach(needed/2))
+		}
+		if err != nil {
+			in.abort(err)
+			return
+		}
+		in.Log.Printf("fault: the check of %s is killed, and started again", victim.name)
+		b.result.CheckKilled = time.Since(began).Seconds()
+		victim.waiting.kill()
+		in.startCheck(ctx, victim)
+	})
+}
+
+// slowest is the last trustee among those with the narrowest link.
+func (b *board) slowest() *party {
+	slowest := b.in.trustees[0]
+	for _, p := range b.in.trustees {
+		if p.shape.Mbit <= slowest.shape.Mbit {
+			slowest = p
+		}
+	}
+	return slowest
+}
+
+// awaitFaultsOf returns once nothing more will befall a trustee, or the incident has failed.
+func (b *board) awaitFaultsOf(p *party) {
+	if p == b.slowest() {
+		<-b.struck
+	}
+}
+
+// A lyingMirror is honest with the replicas. To the parties it sends short replies as they are, so
+// that it is asked for more, and long ones with a few bytes changed.
+type lyingMirror struct {
+	node    *cluster.Node
+	relay   *http.Server
+	replies atomic.Int64
+}
+
+// The offsets of the false bytes in a reply.
+const firstFalseByte, falseByteEvery = 6000, 100_000
+
+// startLyingMirror makes the first mirror lie to the parties that are made from now on.
+func (r *run) startLyingMirror() (_ *lyingMirror, err error) {
+	m := &lyingMirror{node: r.cluster.Mirrors[0]}
+	m.relay, err = r.startRelay(m.node.URL, func(reply *http.Response) error {
+		reply.Body = &falsified{ReadCloser: reply.Body, mirror: m, next: firstFalseByte}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.fronts = map[*cluster.Node]string{m.node: m.relay.Addr}
+	r.expected.Sources = r.expected.Sources[1:] // it is dead when the findings are made
+	return m, nil
+}
+
+type falsified struct {
+	io.ReadCloser
+	mirror     *lyingMirror
+	read, next int
+}
+
+func (f *falsified) Read(b []byte) (int, error) {
+	n, err := f.ReadCloser.Read(b)
+	for ; f.next < f.read+n; f.next += falseByteEvery {
+		if b[f.next-f.read] ^= 1; f.next == firstFalseByte {
+			f.mirror.replies.Add(1)
+		}
+	}
+	f.read += n
+	return n, err
+}
