@@ -2,6 +2,7 @@
 package progress
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"sync"
@@ -65,6 +66,8 @@ func (m *Meter) Set(done uint64) { m.done.Store(done) }
 type Work struct {
 	// Its meter goes from First to End.
 	First, End uint64
+	// Unit is what those count, unless that is entries.
+	Unit string
 	// Bytes is about how much it will download. Unless that is 0, Downloaded says how much has come.
 	Bytes      uint64
 	Downloaded func() uint64
@@ -98,7 +101,7 @@ func (l *Log) Follow(step string, work Work) *Meter {
 
 func (w Work) estimate(at uint64, elapsed time.Duration) string {
 	at = min(max(at, w.First), w.End)
-	entries := fmt.Sprintf("%d of %d entries", at, w.End)
+	entries := fmt.Sprintf("%d of %d %s", at, w.End, cmp.Or(w.Unit, "entries"))
 	left := func(done, total uint64) time.Duration {
 		return time.Duration(float64(elapsed) * float64(total-done) / float64(done)).Round(time.Second)
 	}

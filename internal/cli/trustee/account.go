@@ -23,19 +23,30 @@ const mostShown = 5
 // writeAccount tells a trustee what a record does, and whether it is right.
 func writeAccount(w io.Writer, d *recheck.Decision, record *trust.Record, effect *explain.Impact) {
 	f := d.Audit.Findings
-	if len(d.FalseRoots) == 0 {
+	switch {
+	case len(d.FalseRoots) == 0 && f.Base != nil:
+		fmt.Fprintf(w, "RECOMPUTED on this machine from entry %d on: with the base there, the log's %s give the record's state root and quarantine root.\n",
+			f.Base.Size, explain.Plural(int(f.Changes), "change"))
+	case len(d.FalseRoots) == 0:
 		fmt.Fprintf(w, "RECOMPUTED on this machine: the log's %s give the record's state root and quarantine root.\n",
 			explain.Plural(int(f.Changes), "change"))
-	} else {
+	default:
 		fmt.Fprintln(w, "WRONG: the record's roots do not follow from the log. A true record with its ruling would do this:")
+	}
+	if f.Base != nil {
+		fmt.Fprintln(w, f.DescribeBase())
 	}
 	effect.WriteText(w, mostShown)
 	writeRecordsRuling(w, f, record.Ruling)
 	writeLeftStanding(w, f, record)
 	writeFaults(w, d.Audit, record, d.Faults)
-	if f.Resumed > 0 {
-		fmt.Fprintf(w, "The first %d entries were read from %s on, and not again. They are taken from --dir, which must be your own.\n",
-			f.Resumed, f.ResumedRead.Format(time.RFC3339))
+	if f.Resumed > f.BaseSize() {
+		which := fmt.Sprintf("first %d entries", f.Resumed)
+		if f.Base != nil {
+			which = fmt.Sprintf("entries from %d up to %d", f.Base.Size, f.Resumed)
+		}
+		fmt.Fprintf(w, "The %s were read from %s on, and not again. They are taken from --dir, which must be your own.\n",
+			which, f.ResumedRead.Format(time.RFC3339))
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/coldstart"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/recovery"
@@ -34,17 +35,19 @@ import (
 
 // A recordCheck is what a trustee's own machine makes of a record. Its roots are the recomputed ones.
 type recordCheck struct {
-	Valid          bool            `json:"valid"`
-	Wrong          []string        `json:"wrong,omitempty"`
-	Epoch          uint64          `json:"epoch"`
-	Digest         entry.Hash      `json:"digest"`
-	StateRoot      entry.Hash      `json:"state_root"`
-	QuarantineRoot entry.Hash      `json:"quarantine_root"`
-	Quarantined    int             `json:"quarantined"`
-	Effect         *explain.Impact `json:"effect"`
-	KeyChanges     []string        `json:"key_changes"`
-	Signers        []string        `json:"signers"`
-	Description    string          `json:"description"`
+	Valid          bool       `json:"valid"`
+	Wrong          []string   `json:"wrong,omitempty"`
+	Epoch          uint64     `json:"epoch"`
+	Digest         entry.Hash `json:"digest"`
+	StateRoot      entry.Hash `json:"state_root"`
+	QuarantineRoot entry.Hash `json:"quarantine_root"`
+	Quarantined    int        `json:"quarantined"`
+	// Base is nil if the replay began at entry 0.
+	Base        *trust.SignedBase `json:"base"`
+	Effect      *explain.Impact   `json:"effect"`
+	KeyChanges  []string          `json:"key_changes"`
+	Signers     []string          `json:"signers"`
+	Description string            `json:"description"`
 }
 
 // checkFlags are those of a trustee who recomputes a record.
@@ -55,9 +58,10 @@ type checkFlags struct {
 	receipts flagset.Receipts
 	revive   []string
 	// agreed has only what the trustee agrees to revive.
-	agreed ruling.Draft
-	wait   bool
-	ruling string
+	agreed    ruling.Draft
+	wait      bool
+	fromStart bool
+	ruling    string
 }
 
 func trusteeCheckCommand() *cobra.Command {
@@ -68,7 +72,8 @@ func trusteeCheckCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		Long: `Replay the log on this machine under the record's own ruling, and compare the roots with the
 record's. Then say what it undoes, for whom, and which keys it brings in. It reads from the
-mirrors and any --source, believes none of them, and stops nothing.
+mirrors and any --source, believes none of them, and stops nothing. It starts from the newest base
+that a quorum of trustees vouched for and the ruling does not reach, or else from entry 0.
 
 Writes are stopped while trustees check, so start it early, with --wait. It then audits the log,
 follows it, and checks RECORD as soon as that file appears. In a --dir that has audited, it reads only new entries.
@@ -83,6 +88,7 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 	// mistyped name would be waited for. Give it until the record exists. See journal/prepared-directory.md.
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "audit and follow the log until RECORD appears")
 	cmd.Flags().StringVar(&f.ruling, "ruling", "", "with --wait, get ready for the draft ruling in this `file`, whenever it appears or changes")
+	cmd.Flags().BoolVar(&f.fromStart, "from-start", false, "replay from entry 0, and take no base on the trustees' word")
 	cmd.Flags().StringSliceVar(&f.revive, "revive", nil, "agree that the change at this `index` stands, though it is a forgery without the record's ruling (repeatable; @FILE has one index a line)")
 	cmd.Flags().BoolVar(&f.agreed.ReviveUntried, "revive-untried", false, "agree that all the changes stand which may be such forgeries, since they follow a lost entry or the replay without the ruling is given up")
 	cmd.Flags().Var(flagset.CutAt{Tree: &a.CutAt}, "cut-at", cutAtHelp)
@@ -118,6 +124,9 @@ func (f *checkFlags) read(cmd *cobra.Command, path string) (err error) {
 		return err
 	}
 	a.Client, a.Log, a.Purpose = cosign.NewClient(nil), progress.New(cmd.ErrOrStderr()), audit.ForTrustee
+	if !f.fromStart {
+		a.Bases = new(coldstart.Finder)
+	}
 	a.Learn(cmd.Context())
 	return flagset.CheckSkipped(a.Chain, a.Sources.SkipMirrors)
 }
@@ -146,7 +155,7 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) (err error) {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
-	standby := &recheck.Standby{Auditor: a, Draft: f.readRuling}
+	standby := &recheck.Standby{Auditor: a, Draft: f.readRuling, AwaitsRuling: f.awaitsRuling}
 	defer standby.Wait()
 	if f.wait {
 		if err := followUntilFile(cmd.Context(), standby, path); err != nil {
@@ -265,6 +274,7 @@ func newRecordCheck(review *ceremony.Review, d *recheck.Decision, note string) *
 		Epoch:          record.Epoch,
 		Digest:         ceremony.Digest(record),
 		Quarantined:    f.Quarantined,
+		Base:           f.Base,
 		KeyChanges:     review.Changes,
 		StateRoot:      d.StateRoot,
 		QuarantineRoot: f.QuarantineRoot,

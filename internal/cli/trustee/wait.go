@@ -68,3 +68,9 @@ func (f *checkFlags) readRuling() (ruling.Draft, error) {
 	}
 	return draft, err
 }
+
+// awaitsRuling reports whether --ruling names a file that has yet to be written.
+func (f *checkFlags) awaitsRuling() bool {
+	_, err := os.Stat(f.ruling)
+	return f.ruling != "" && errors.Is(err, fs.ErrNotExist)
+}

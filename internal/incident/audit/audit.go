@@ -13,6 +13,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,6 +36,7 @@ import (
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -45,6 +47,9 @@ type Auditor struct {
 
 	// expected, unless nil, is a waypoint that is being read already.
 	expected *saved.EarlyWaypoint
+	// holesDiffer and voidsEarlier are why an examination is being made again: without any progress, or from an earlier start.
+	holesDiffer  bool
+	voidsEarlier *ruling.BeforeBase
 	// sealsOverdue is as seals.Check.Overdue. It lasts from one of a monitor's audits to the next.
 	sealsOverdue bool
 }
@@ -71,6 +76,8 @@ type Result struct {
 	options   replay.Options
 	saved     *saved.Progress
 	witnesses *snapshots.Set
+	// shelf is as Auditor.shelf gave it.
+	shelf *trust.SignedBase
 	// passedSeals are those that the replay checked on its way.
 	passedSeals []replay.CheckedSeals
 	// certified is the earlier recovery's quarantine, or nil.
@@ -87,6 +94,10 @@ func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 	if unsure != nil {
 		a.Log.Printf("%v", unsure)
 	}
+	if a.Bases != nil {
+		// A fence does not count against it: that is how a pending recovery looks to a trustee who starts late.
+		a.Bases.Learn(a.Chain, !errors.Is(unsure, cosigners.ErrNoQuorum))
+	}
 	return unsure == nil
 }
 
@@ -99,7 +110,7 @@ func (a *Auditor) Search() *settle.Search {
 
 // Prepare starts to load any saved progress in the background.
 func (a *Auditor) Prepare() {
-	if a.Progress == nil && a.From.progress() == nil {
+	if a.Progress == nil && a.From.progress() == nil && a.Purpose != ForSitting {
 		a.Progress = saved.Prefetch(a.prepareTrial(), a.Dir)
 	}
 }
@@ -163,7 +174,7 @@ func (r *Result) KeepProgressBeforeLoss(dir string) error {
 	if r.saved == nil {
 		return nil
 	}
-	return r.saved.KeepBeforeLoss(dir, r.Findings, r.Head.Tree)
+	return r.saved.KeepBeforeLoss(saved.Folder(dir, r.shelf), r.Findings, r.Head.Tree)
 }
 
 // SaveKeepingLost is KeepProgressBeforeLoss, and then Save.
@@ -182,6 +193,10 @@ func (r *Result) Save(dir string) error {
 	// The next audit in dir then has no need to fetch the list, or work it out again.
 	if err := r.KeepCertified(dir); err != nil {
 		return err
+	}
+	if r.shelf != nil {
+		folder, err := saved.ClaimFolder(dir, r.shelf)
+		return cmp.Or(err, r.saved.Keep(folder))
 	}
 	return r.saved.Keep(dir)
 }

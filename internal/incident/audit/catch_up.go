@@ -39,7 +39,7 @@ func (a *Auditor) SavedHead(ctx context.Context) (*settle.Standing, error) {
 		return nil, errors.New("the witnesses have cosigned nothing yet")
 	case s.Head.SavedNote == nil || s.Head.Saved == s.Head.Tree.Size():
 		return s, nil
-	case a.From == nil && saved.Size(a.Dir) > s.Head.Saved, a.From != nil && a.From.Findings.Head.Size > s.Head.Saved:
+	case a.From == nil && saved.Size(a.Dir) > s.Head.Saved && a.Purpose != ForSitting, a.From != nil && a.From.Findings.Head.Size > s.Head.Saved:
 		return s, nil // a plain audit has taken that round already
 	}
 	if s, err = search.Pin(ctx, s.Heard, &trust.Record{Head: s.Head.SavedNote.Tree}); err != nil {
@@ -56,7 +56,10 @@ func (a *Auditor) CatchUpTo(ctx context.Context, s *settle.Standing) (*Result, e
 		return a.From, nil
 	}
 	turn := *a
-	turn.Purpose, turn.Building, a.Progress, a.expected = ForTrustee, nil, nil, nil
+	turn.Building, a.Progress, a.expected = nil, nil, nil
+	if !a.Purpose.isTrustees() {
+		turn.Purpose = ForTrustee
+	}
 	r, err := turn.examineWidely(ctx, s, nil, true)
 	if err != nil {
 		return nil, err

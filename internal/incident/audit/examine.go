@@ -39,7 +39,11 @@ func (a *Auditor) examineWidely(ctx context.Context, s *settle.Standing, drafted
 			return err
 		})
 	}
-	if err = examine(); errors.Is(err, ErrMemory) {
+	defer func() { a.holesDiffer, a.voidsEarlier = false, nil }()
+	for err = examine(); errors.As(err, &a.voidsEarlier); err = examine() {
+		a.Log.Printf("going further back, since %v", err)
+	}
+	if errors.Is(err, ErrMemory) {
 		return nil, err
 	}
 	_, refused := errors.AsType[*findings.Refusal](err)
@@ -48,7 +52,7 @@ func (a *Auditor) examineWidely(ctx context.Context, s *settle.Standing, drafted
 		err = examine()
 	}
 	if errors.Is(err, errOtherHoles) {
-		a.From, a.Progress = nil, func() (*saved.Progress, error) { return nil, errOtherHoles }
+		a.From, a.holesDiffer = nil, true
 		err = examine()
 	}
 	return r, s.Copies.MissingOrUnread(err)
@@ -62,19 +66,33 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	r := a.begin(s)
 	f, tree := r.Findings, s.Head.Tree
 	a.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", tree.Size(), len(s.Head.Within))
+	if err := a.resolveRuling(ctx, r, drafted); err != nil {
+		return nil, err
+	}
+	job, starts := a.startsOf(ctx, r, drafted)
 	// The scan starts meanwhile, since only the holdings need these.
 	seen := sync.OnceValue(func() []int64 { return seenBy(ctx, r.witnesses, tree) })
-	beside.Go(func() { seen() })
+	// A node that departs from the head before a base would have a trustee read the log from there.
+	skipsNodes := len(starts) > 1
+	if !skipsNodes {
+		r.witnesses = r.witnesses.Since(0)
+		beside.Go(func() { seen() })
+	}
+	for _, record := range a.Chain.Records(1) { // Each takes some round trips, which the last check would make one after another.
+		if record.Kind == trust.Upkeep && record.Head.Size <= tree.Size() {
+			beside.Go(func() { tree.RootAt(record.Head.Size) })
+		}
+	}
 	// The replay proves each chunk that it reads, so it need not wait for the sources to be bisected.
 	agreed := sync.OnceValue(func() (agreed []uint64) {
-		if a.Unreported && !a.Scan {
+		if a.Unreported && !a.Scan || skipsNodes {
 			f.Sources = sources.BisectDirectories(s.Copies, tree)
 		} else {
 			f.Sources = sources.Bisect(s.Copies, tree, a.Scan)
 		}
 		for _, src := range f.Sources {
 			agreed = append(agreed, src.Agreed)
-			if !a.Unreported {
+			if !a.Unreported && !skipsNodes {
 				a.Log.Printf("source %s", src.Describe())
 			}
 		}
@@ -82,17 +100,10 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	})
 	beside.Go(func() {
 		agreed()
-		sources.DateDepartures(ctx, s.Copies, r.witnesses, tree, s.Refusal == nil, f.Sources)
-	})
-	var err error
-	if f.Ruling, f.Dates, err = a.Draft.Resolve(ctx, r.witnesses, tree); err != nil {
-		return nil, err
-	}
-	if drafted == nil { // a record's ruling is past correcting
-		if err := a.Draft.CheckIndexes(tree, f.Ruling); err != nil {
-			return nil, err
+		if !skipsNodes {
+			sources.DateDepartures(ctx, s.Copies, r.witnesses, tree, s.Refusal == nil, f.Sources)
 		}
-	}
+	})
 
 	records := a.Chain.Records(0)
 	adopted := a.Draft.AdoptQuarantine
@@ -118,26 +129,35 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 		return nil, err
 	}
 	r.certified = certified
-	kept := &saved.Waypoints{Dir: a.Dir, Registry: a.Chain.ID(), Tree: tree, Log: a.Log}
-	if keepWaypoints && !a.Scan && f.Ruling.Reach() < tree.Size() && a.expected == nil {
-		a.expected = saved.ExpectWaypoint(a.Dir, f.Ruling.Reach())
-	}
-	kept.Early, a.expected = a.expected, nil
-	counted := a.expectCounted(tree, f.Ruling.Reach())
-	earlier := a.resume(tree, kept)
-	var found sources.Known
-	beside.Go(func() {
-		then := cmp.Or(earlier, new(saved.Progress))
-		f.Unwitnessed, f.MoreUnwitnessed, found = sources.Unwitnessed(ctx, s.Copies, a.Chain, tree, agreed(), then.Unwitnessed, then.Tree.Size)
-	})
 	r.input = replay.Log{Size: tree.Size(), Epochs: a.Chain.Effects(), Certified: certified, Machine: a.machine()}
-	options := replay.Options{Pending: f.Ruling, SeenBy: seen}
 	if drafted != nil {
 		r.input.Rules = uint64(drafted.Config.Rules)
 	}
+	a.sizeOwnCopy(ctx, read, starts[0].Size())
+	from, err := a.open(ctx, r, job, starts, keepWaypoints)
+	if err != nil {
+		return nil, err
+	}
+	kept, earlier, counted := from.kept, from.earlier, from.counted
+	if f.Base, r.shelf = from.base, a.shelf(from.base); skipsNodes {
+		r.witnesses = r.witnesses.Since(f.BaseSize())
+		beside.Go(func() { seen() })
+	}
+	var found sources.Known
+	beside.Go(func() {
+		if then := cmp.Or(earlier, new(saved.Progress)); f.Base == nil {
+			f.Unwitnessed, f.MoreUnwitnessed, found = sources.Unwitnessed(ctx, s.Copies, a.Chain, tree, agreed(), then.Unwitnessed, then.Tree.Size)
+		}
+	})
+	options := replay.Options{Pending: f.Ruling, SeenBy: seen}
 	defer kept.Wait()
-	options.Waypoints = kept
-	if keepWaypoints {
+	options.Waypoints = from.waypoints
+	if keepWaypoints && f.Base == nil { // The next base is nearer than a waypoint would be.
+		if r.shelf != nil {
+			if _, err := saved.ClaimFolder(a.Dir, r.shelf); err != nil {
+				return nil, err
+			}
+		}
 		kept.AdoptProgress()
 		options.KeepWaypoint = kept.Keep
 		notes := mentions.NewWriter(a.Dir, read.WholeHash, earlier == nil)
@@ -196,6 +216,18 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	return r, ctx.Err()
 }
 
+// resolveRuling turns the draft into the findings' ruling.
+func (a *Auditor) resolveRuling(ctx context.Context, r *Result, drafted *trust.Record) (err error) {
+	f, tree := r.Findings, r.Head.Tree
+	if a.Bases != nil { // The start is not known yet, so a date fetches only the clocks that it needs.
+		r.witnesses = r.witnesses.Since(tree.Size())
+	}
+	if f.Ruling, f.Dates, err = a.Draft.Resolve(ctx, r.witnesses, tree); err != nil || drafted != nil { // a record's ruling is past correcting
+		return err
+	}
+	return a.Draft.CheckIndexes(tree, f.Ruling)
+}
+
 // checksAllSeals reports whether the audit checks them however many there are. No recovery and no signature waits for that.
 func (a *Auditor) checksAllSeals() bool {
 	return a.Scan || a.Purpose.isForReading() || a.Purpose == ForOldSeals
@@ -249,7 +281,9 @@ func (a *Auditor) replay(ctx context.Context, options replay.Options, r *Result,
 		} else {
 			docs.CheckAgain(earlier.Tree.Size)
 		}
-		a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
+		if earlier.Tree.Size > r.Findings.BaseSize() {
+			a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
+		}
 	}
 	r.input.Fleet = a.Pool.For(read)
 	read.ProveElsewhere = func(ctx context.Context, chunks []uint64) { a.Pool.Prove(ctx, read, chunks) }

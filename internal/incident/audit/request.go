@@ -3,6 +3,7 @@ package audit
 import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/incident/coldstart"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
@@ -55,6 +56,12 @@ type Request struct {
 	// Unreported says that the findings will not be written. No node is then compared with the head, which a liar can drag out.
 	Unreported bool
 
+	// Bases, if set, lets the replay start from a base that trustees vouched for. Only a trustee may set it:
+	// everybody else believes nothing but the founding record.
+	Bases *coldstart.Finder
+	// Passes are sizes that the replay must pass on its way, if they lie after its base. No progress is used that has reached one.
+	Passes []uint64
+
 	// FencedHere is the epoch that the recovery in Dir has fenced, or 0. See cosigners.LearnAfterFence.
 	FencedHere uint64
 	// Closed says that Learn found the chain's newest epoch fenced.
@@ -89,6 +96,8 @@ const (
 	// ForTrustee examines the head of a record, or gets ready to. It vouches for roots and
 	// not for copies, so it hashes no entry again that an earlier audit has read.
 	ForTrustee
+	// ForSitting is ForTrustee, for the head of a sitting. It always asks which bases are vouched.
+	ForSitting
 	// ForMonitor is one of a monitor's turns. It only probes the entries that an earlier turn has read.
 	ForMonitor
 	// ForOldSeals runs beside a monitor, as its turns do, and checks the seals however many there are.
@@ -99,6 +108,8 @@ func (p Purpose) mayBeTrial() bool { return p == ForOperator || p == ForQuestion
 
 // isQuick reports whether somebody waits to hear only what a ruling does.
 func (p Purpose) isQuick() bool { return p == ForQuestion || p == BeforeFence }
+
+func (p Purpose) isTrustees() bool { return p == ForTrustee || p == ForSitting }
 
 func (p Purpose) isMonitors() bool { return p == ForMonitor || p == ForOldSeals }
 

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/trust"
 )
 
 // errOtherHoles ends an examination that went on from progress of other entries than the sources hold.
@@ -24,18 +25,38 @@ func (r *Result) progress() *saved.Progress {
 	return r.saved
 }
 
-// resume returns the first of these that the head is proven to contain: From, the saved progress, a waypoint. It may return nil.
-func (a *Auditor) resume(tree *stitch.Tree, waypoints *saved.Waypoints) *saved.Progress {
-	read := a.Progress
-	a.Progress = nil // a later audit must read what this one saves
-	if a.Scan {      // which is to read every entry again
+// resumeOn gathers the progress that rests on a base, or on none if that is nil.
+func (a *Auditor) resumeOn(r *Result, base *trust.SignedBase, keepWaypoints bool) *start {
+	tree, reach, held := r.Head.Tree, r.Findings.Ruling.Reach(), a.heldOn(base)
+	s := &start{base: base, kept: &saved.Waypoints{Dir: saved.Folder(a.Dir, a.shelf(base)), Registry: a.Chain.ID(), Tree: tree, Log: a.Log}}
+	var read func() (*saved.Progress, error)
+	if a.shelf(base) == nil {
+		if keepWaypoints && !a.Scan && reach < tree.Size() && a.expected == nil {
+			a.expected = saved.ExpectWaypoint(a.Dir, reach)
+		}
+		s.kept.Early, a.expected = a.expected, nil
+		read, a.Progress = a.Progress, nil // a later audit must read what this one saves
+	}
+	s.waypoints, s.counted = s.kept, a.expectCounted(s.kept.Dir, held, tree, reach)
+	if s.earlier = a.resume(held, read, s.kept); s.earlier != nil && s.earlier.Tree.Size >= a.progressEnd(base) {
+		s.earlier = s.kept.LatestUpTo(a.progressEnd(base) - 1)
+	}
+	return s
+}
+
+// resume returns the first of these that the head is proven to contain: held, the saved progress, a waypoint. It may return nil.
+// read, unless nil, is reading the saved progress already.
+func (a *Auditor) resume(held *saved.Progress, read func() (*saved.Progress, error), waypoints *saved.Waypoints) *saved.Progress {
+	tree := waypoints.Tree
+	switch {
+	case a.Scan: // which is to read every entry again
 		return nil
-	}
-	if held := a.From.progress(); held != nil && held.Fits(a.Chain.ID(), tree) == nil {
+	case a.holesDiffer:
+		read = func() (*saved.Progress, error) { return nil, errOtherHoles }
+	case held != nil && held.Fits(a.Chain.ID(), tree) == nil:
 		return held
-	}
-	if read == nil {
-		read = saved.Prefetch(a.prepareTrial(), a.Dir)
+	case read == nil:
+		read = saved.Prefetch(a.prepareTrial(), waypoints.Dir)
 	}
 	s, err := read()
 	if err == nil {
@@ -57,20 +78,20 @@ func (a *Auditor) resume(tree *stitch.Tree, waypoints *saved.Waypoints) *saved.P
 }
 
 // expectCounted returns ruling.Hearing.Counted, and starts to read the saved one if it will be needed.
-func (a *Auditor) expectCounted(tree *stitch.Tree, reach uint64) func() *replay.Result {
+func (a *Auditor) expectCounted(dir string, held *saved.Progress, tree *stitch.Tree, reach uint64) func() *replay.Result {
 	if reach >= tree.Size() || a.Scan {
 		return nil
 	}
-	if held := a.From.progress(); held != nil && held.Unruled != nil && held.Fits(a.Chain.ID(), tree) == nil {
+	if held != nil && held.Unruled != nil && held.Fits(a.Chain.ID(), tree) == nil {
 		return func() *replay.Result { return held.Unruled }
 	}
-	return saved.ExpectUnruled(a.Dir, a.Chain.ID(), tree, reach)
+	return saved.ExpectUnruled(dir, a.Chain.ID(), tree, reach)
 }
 
 // recallHearing gives a hearing what the one before it found.
 func (a *Auditor) recallHearing(h *ruling.Hearing, earlier *saved.Progress, counted func() *replay.Result) {
 	h.Counted = counted
-	if a.From != nil {
+	if a.heldOn(h.Findings.Base) != nil {
 		h.Earlier = a.From.Unruled
 	}
 	if earlier != nil {
@@ -101,7 +122,7 @@ func (a *Auditor) confirmHoles(ctx context.Context, r *Result, earlier *saved.Pr
 	}
 	size, gaps := earlier.Tree.Size, earlier.Replay.Gaps
 	switch {
-	case a.Purpose == ForTrustee:
+	case a.Purpose.isTrustees():
 		f.ResumedRead, err = earlier.Read, read.ProbeGaps(ctx, gaps)
 	case a.Purpose.isMonitors() || f.Trial:
 		f.ResumedRead, err = earlier.Read, read.Probe(ctx, size, gaps)

@@ -139,7 +139,9 @@ type Summary struct {
 
 	// Replayed is false if a refusal came first. The rest is then zero.
 	Replayed bool `json:"replayed"`
-	// Resumed is how many entries an earlier run had already checked.
+	// Base, in a trustee's findings, is the one from which the replay began. Its signers' word stands for the entries before it.
+	Base *trust.SignedBase `json:"base,omitempty"`
+	// Resumed is how many entries an earlier run had already checked, or else the size of Base.
 	Resumed uint64 `json:"resumed"`
 	// ResumedRead is when the oldest of those were last read from a source. It is zero if this run read them all again.
 	ResumedRead time.Time `json:"resumed_read,omitzero"`
@@ -190,6 +192,14 @@ type Summary struct {
 	// DocumentsPending says that some are not checked yet, so those counts are not final.
 	DocumentsPending bool   `json:"documents_pending,omitempty"`
 	Dates            []Date `json:"dates,omitempty"`
+}
+
+// BaseSize is how many entries were taken on the word of the Base's signers.
+func (s *Summary) BaseSize() uint64 {
+	if s.Base == nil {
+		return 0
+	}
+	return s.Base.Size
 }
 
 // Basis is what vouches for a head.

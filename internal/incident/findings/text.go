@@ -106,7 +106,10 @@ func (f *Findings) WriteText(w io.Writer) {
 	for _, s := range f.Sources {
 		fmt.Fprintf(w, "Source       %s\n", s.Describe())
 	}
-	if !f.ResumedRead.IsZero() {
+	if f.Base != nil {
+		fmt.Fprintf(w, "Base:        %s\n", f.DescribeBase())
+	}
+	if !f.ResumedRead.IsZero() && f.Base == nil {
 		fmt.Fprintf(w, "Prepared:    the first %d entries were read from the sources from %s on, and not again; --scan reads them again\n", f.Resumed, f.ResumedRead.Format(time.RFC3339))
 	}
 	if f.Trial {
@@ -232,4 +235,11 @@ func DescribeRisk(risk stitch.Span) string {
 		return fmt.Sprintf("whatever lies outside it is given up, though the witnesses' answers show nothing saved from entry %d on", risk.First)
 	}
 	return fmt.Sprintf("%s may have been saved, and may be lost", risk)
+}
+
+// DescribeBase says on whose word the entries before the Base were taken, and what that leaves out. There must be one.
+func (s *Summary) DescribeBase() string {
+	return fmt.Sprintf("The state and the verdicts of the first %d entries are taken on the word of %s, who vouched for them in epoch %d. "+
+		"Not examined before entry %[1]d: signatures, seals, dates, lapsed transfers, changes that swell answers, and which of the registrar's actions to review. "+
+		"`cadastre trustee check --from-start` takes nothing on others' word.", s.Base.Size, strings.Join(s.Base.Signers, ", "), s.Base.Epoch)
 }

@@ -1,9 +1,11 @@
 package recheck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,11 +14,14 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/settle"
 )
 
 const (
 	// followEvery is short, so that the last entries are fetched while the record is still being drafted.
 	followEvery = 3 * time.Second
+	// lookEvery is how often the draft is read.
+	lookEvery = 250 * time.Millisecond
 	// saveEvery bounds what a restart has to read again.
 	saveEvery = 10 * time.Minute
 )
@@ -27,6 +32,8 @@ type Standby struct {
 	Auditor *audit.Auditor
 	// Draft returns the trustees' ruling as it is now.
 	Draft func() (ruling.Draft, error)
+	// AwaitsRuling, if set, reports whether the Draft is empty only because the trustees have yet to write it.
+	AwaitsRuling func() bool
 
 	saving  errgroup.Group
 	saveDue time.Time
@@ -69,7 +76,6 @@ func (s *Standby) Follow(ctx, waiting context.Context) error {
 
 // pause waits until the next turn is due, or the draft is another than the last turn's. It reports whether waiting goes on.
 func (s *Standby) pause(waiting context.Context, last ruling.Draft) bool {
-	const lookEvery = 250 * time.Millisecond
 	for range followEvery / lookEvery {
 		if now, _ := s.Draft(); now.Digest() != last.Digest() || !sleep.For(waiting, lookEvery) { // the turn reports a bad draft
 			break
@@ -94,7 +100,17 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	if settled(); err != nil {
 		return err
 	}
-	r, err := a.CatchUpTo(ctx, head)
+	if a.From == nil && s.AwaitsRuling != nil && s.AwaitsRuling() {
+		isWanted := func() bool { return waiting.Err() == nil && s.AwaitsRuling() }
+		if a.StockUp(ctx, head, isWanted); a.Bases.KnowsAny() && !isWanted() {
+			return nil
+		}
+	}
+	r, err := s.catchUp(ctx, &a, head)
+	if errors.Is(err, errOtherReach) {
+		s.Auditor.Log.Printf("%v", err)
+		return nil
+	}
 	if err != nil || r == s.Auditor.From {
 		return err
 	}
@@ -109,9 +125,38 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 			under = ", under the ruling"
 		}
 		s.Auditor.Log.Printf("ready: %d entries%s; waiting for the record", r.Findings.Head.Size, under)
+		if base := r.Findings.Base; base != nil && under == "" {
+			s.Auditor.Log.Printf("that is from the base at entry %d: a ruling that reaches before it takes longer, so give it with --ruling before the fence", base.Size)
+		}
 	}
 	s.saveIfDue(r)
 	return nil
+}
+
+var errOtherReach = errors.New("the ruling now begins elsewhere, so the base is chosen again")
+
+// catchUp is CatchUpTo, but ends early if the draft changes so that another base may be needed. The download could otherwise go on for hours.
+func (s *Standby) catchUp(ctx context.Context, a *audit.Auditor, head *settle.Standing) (*audit.Result, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel(nil)
+	draft, bases := a.Draft, a.Bases
+	watching.Go(func() {
+		for sleep.For(ctx, lookEvery) {
+			if !bases.KnowsAny() {
+				continue
+			}
+			if now, err := s.Draft(); err == nil && !now.ReachesLike(&draft) {
+				cancel(errOtherReach)
+			}
+		}
+	})
+	r, err := a.CatchUpTo(ctx, head)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return r, nil
 }
 
 // putAwayBefore leaves the held audit to the disk if a new draft reaches back into it. Its state is then of no

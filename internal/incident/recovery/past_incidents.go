@@ -46,7 +46,7 @@ func ClaimDir(a *audit.Auditor) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = durable.RemoveTemps(a.Dir); err == nil {
+	if err = a.RemoveTemps(); err == nil {
 		err = KeepIncident(&a.Setup)
 	}
 	if err != nil {

@@ -38,11 +38,6 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 		return withUnruled(findIrregular(h.Replay, since, timings), before(findIrregular(asLogged, since, timings), known), h.Replay)
 	}
 	all := list()
-	doubts, err := h.findDoubts(ctx, all, decision != findings.Keep)
-	if err != nil {
-		return nil, err
-	}
-	all = doubts.mark(all)
 	named := map[uint64]bool{}
 	for _, index := range h.Draft.Keep {
 		named[index] = true
@@ -54,6 +49,18 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 			kept[index] = true
 		}
 	}
+	if decision == findings.Void {
+		for c := range before(all, f.BaseSize()) {
+			if !c.voided && !c.excused && !kept[c.index] && (c.kind.IsVoidedByStretch() || c.kind == rules.BadHandle) {
+				return nil, &BeforeBase{c.index}
+			}
+		}
+	}
+	doubts, err := h.findDoubts(ctx, all, decision != findings.Keep)
+	if err != nil {
+		return nil, err
+	}
+	all = doubts.mark(all)
 	isCovered := func(uint64) bool { return decision == findings.Keep }
 	switch decision {
 	case findings.Keep:
@@ -68,6 +75,13 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 	}
 	listIrregular(f, all, decisionOn(kept, isCovered), h.Replay, h.Undecided, asLogged)
 	return cmp.Or(unmatchedKeep(named, all), refuseUndecided(f, decision, unanswered)), nil
+}
+
+// BeforeBase is the error of a hearing that may have to void an entry before the base from which its replay began.
+type BeforeBase struct{ Index uint64 }
+
+func (b *BeforeBase) Error() string {
+	return fmt.Sprintf("the ruling may void the irregular change at entry %d", b.Index)
 }
 
 // asLogged returns a replay that has the remarks of the log without the ruling, on the entries up to end.

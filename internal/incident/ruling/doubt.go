@@ -20,6 +20,8 @@ import (
 type doubts struct {
 	// lost is the first entry that the replay went without.
 	lost uint64
+	// base is how many entries the replay took from a base.
+	base uint64
 	// trueUntil is as Hearing.TrueUntil gives it.
 	trueUntil uint64
 	// lastCopy has the last entry with the ID of each irregular change.
@@ -28,11 +30,12 @@ type doubts struct {
 
 // findDoubts checks seals only if some change has no other doubt. decides is as in Hearing.TrueUntil.
 func (h *Hearing) findDoubts(ctx context.Context, all iter.Seq[irregular], decides bool) (d *doubts, err error) {
-	d = &doubts{lost: findings.FirstNewGap(h.Replay.Gaps, h.Findings.Lost), lastCopy: spill.NewMap[entry.ID, uint64](h.Dir)}
+	d = &doubts{base: h.Findings.BaseSize(), lost: findings.FirstNewGap(h.Replay.Gaps, h.Findings.Lost), lastCopy: spill.NewMap[entry.ID, uint64](h.Dir)}
 	first, last, none := uint64(math.MaxUint64), uint64(0), true
 	for c := range all {
 		d.lastCopy.Set(c.id, max(c.index, 1))
-		if none = false; !c.excused && d.of(c) == findings.DoubtSeal {
+		// To check a seal before a base would take the whole log. Such a change stays in doubt.
+		if none = false; !c.excused && d.of(c) == findings.DoubtSeal && c.index >= d.base {
 			first, last = min(first, c.index), c.index
 		}
 	}
@@ -67,7 +70,7 @@ func (d *doubts) of(c irregular) findings.Doubt {
 		return findings.DoubtRuling
 	case d.lastCopy.Get(c.id) > c.index: // a void takes every later entry with the ID, which does not cover the signatures
 		return findings.DoubtCopy
-	case d.trueUntil <= c.index:
+	case d.trueUntil <= c.index || c.index < d.base:
 		return findings.DoubtSeal
 	}
 	return ""

@@ -200,6 +200,39 @@ func (d *Draft) KnownReach() uint64 {
 	return reach
 }
 
+// ReachBesidesRuling is the first entry that the draft affects in a way that no rules.Ruling shows, as trust.Chain.Reach has it.
+func (d *Draft) ReachBesidesRuling() uint64 {
+	if !d.AdoptQuarantine.IsZero() {
+		return 0
+	}
+	reach := uint64(math.MaxUint64)
+	for _, s := range d.GiveUp.Entries {
+		reach = min(reach, s.First)
+	}
+	return reach
+}
+
+// ReachesLike reports whether two drafts are sure to reach back to the same entry.
+func (d *Draft) ReachesLike(other *Draft) bool {
+	type reach struct {
+		index uint64
+		since int64
+	}
+	of := func(d *Draft) reach {
+		r := reach{min(d.KnownReach(), d.ReachBesidesRuling()), math.MaxInt64}
+		if d.VoidIrregular != nil {
+			r.index = min(r.index, d.VoidIrregular.First)
+		}
+		for _, theft := range d.Stolen {
+			if theft.From == nil {
+				r.since = min(r.since, theft.Since.Unix())
+			}
+		}
+		return r
+	}
+	return of(d) == of(other)
+}
+
 // RulesOnChanges reports whether the draft says of any change that it falls or stands. Its other items only let a recovery go on.
 func (d *Draft) RulesOnChanges() bool {
 	return len(d.Stolen)+len(d.Void)+len(d.Keep) > 0 || d.VoidIrregular != nil

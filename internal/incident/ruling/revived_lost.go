@@ -63,7 +63,11 @@ func (h *Hearing) findWholeLog(ctx context.Context) (whole *wholeLog) {
 	if lost == math.MaxUint64 || h.Dir == "" {
 		return nil
 	}
-	for _, dir := range []string{workdir.ProgressBeforeLoss(h.Dir, f.Audited), h.Dir} {
+	var dirs []string
+	for _, folder := range slices.Compact([]string{h.Dir, saved.Folder(h.Dir, f.Base)}) {
+		dirs = append(dirs, workdir.ProgressBeforeLoss(folder, f.Audited), folder)
+	}
+	for _, dir := range dirs {
 		earlier, err := saved.Read(dir, workdir.ProgressFile)
 		if err == nil {
 			earlier.Replay = earlier.Replay.ForVerdicts() // an upgrade cannot work it out again

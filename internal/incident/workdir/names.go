@@ -61,6 +61,12 @@ const RepairsDir = "stitched"
 // CopyDir is where an audit keeps what it has fetched of the log, so that no later command fetches it again.
 const CopyDir = "copy"
 
+// BasesDir is a basestore.Folder: in an audit's directory, with what a trustee has fetched or made, and in a mirror's.
+const BasesDir = "bases"
+
+// FromBaseDir has, in a folder named by the base's digest, the progress of a trustee's replay that began at a base.
+const FromBaseDir = "from-base"
+
 // SeedDir is where a recovery leaves its seed, within its directory.
 const SeedDir = "seed"
 

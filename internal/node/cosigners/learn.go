@@ -2,6 +2,7 @@ package cosigners
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -65,7 +66,7 @@ func LearnAfterFence(ctx context.Context, client *cosign.Client, chain *trust.Ch
 			continue
 		}
 		if !Quorum(e, poll.Replies) {
-			return chain, fenced.Load(), fmt.Errorf("no quorum of witnesses replied, so epoch %d may not be the newest", e.Number)
+			return chain, fenced.Load(), fmt.Errorf("%w, so epoch %d may not be the newest", ErrNoQuorum, e.Number)
 		}
 		if unheard := len(e.Config.Cosigners()) - len(poll.Replies); fenced.Load() && unheard > 0 {
 			return chain, true, fmt.Errorf("epoch %d is fenced and %d cosigners did not reply, so it may not be the newest", e.Number, unheard)
@@ -73,6 +74,9 @@ func LearnAfterFence(ctx context.Context, client *cosign.Client, chain *trust.Ch
 		return chain, fenced.Load(), nil
 	}
 }
+
+// ErrNoQuorum is in Learn's error if it heard too few to tell anything.
+var ErrNoQuorum = errors.New("no quorum of witnesses replied")
 
 func longest(chain *trust.Chain, replies map[string]*trust.Chain) *trust.Chain {
 	for _, other := range replies {

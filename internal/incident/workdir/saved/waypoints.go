@@ -93,9 +93,12 @@ func (w *Waypoints) Load(size uint64) *replay.Result {
 }
 
 // Latest returns the longest one that the head contains, or nil. It stands in for progress that is damaged, or past a cut.
-func (w *Waypoints) Latest() *Progress {
+func (w *Waypoints) Latest() *Progress { return w.LatestUpTo(w.Tree.Size()) }
+
+// LatestUpTo is Latest among those of at most so many entries.
+func (w *Waypoints) LatestUpTo(most uint64) *Progress {
 	for _, size := range slices.Backward(w.Sizes()) {
-		if size > w.Tree.Size() {
+		if size > most {
 			continue
 		}
 		if s := w.progressAt(size); s != nil {

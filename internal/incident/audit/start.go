@@ -1,0 +1,248 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"meridian.example/cadastre/bases"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/incident/coldstart"
+	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/basestore"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
+)
+
+// An audit with a Request.Bases may start from a base. Its progress then rests on the word of that base's signers,
+// so it is kept in that base's own folder (saved.Folder). No other audit looks there, nor one for which the base has stopped counting.
+
+// A start is what an examination's replay goes on from.
+type start struct {
+	// base is nil for entry 0.
+	base *trust.SignedBase
+	// earlier is the progress that rests on it, or the base itself, or nil.
+	earlier *saved.Progress
+	// kept are the waypoints in its folder, and waypoints what the replay is offered.
+	kept      *saved.Waypoints
+	waypoints replay.Waypoints
+	// counted is as ruling.Hearing.Counted.
+	counted func() *replay.Result
+}
+
+// shelf returns what names the folder for progress that rests on a base, or is nil for the directory itself. A sitting signs for
+// all that its replay passed, so even from entry 0 it builds on no progress that a monitor or an operator may have left.
+func (a *Auditor) shelf(base *trust.SignedBase) *trust.SignedBase {
+	if base == nil && a.Purpose == ForSitting {
+		return new(trust.SignedBase)
+	}
+	return base
+}
+
+// shortTail is how many new entries are quicker to read than it is to hear of a newer base.
+const shortTail = 1 << 20
+
+// startsOf returns the places from which r's replay could begin, the best first. The ruling must be resolved.
+func (a *Auditor) startsOf(ctx context.Context, r *Result, drafted *trust.Record) (coldstart.Job, []coldstart.Start) {
+	if a.Bases == nil {
+		return coldstart.Job{}, []coldstart.Start{{}}
+	}
+	a.Bases.Look(a.Dir, a.Sources)
+	job := coldstart.Job{
+		Chain: a.Chain, Head: r.Head.Tree, Ruling: r.Findings.Ruling, Reach: a.Draft.ReachBesidesRuling(),
+		Replayed: func(base *trust.SignedBase) uint64 { return a.replayed(r, base) },
+	}
+	if a.voidsEarlier != nil {
+		job.Reach = min(job.Reach, a.voidsEarlier.Index)
+	}
+	if drafted != nil {
+		job.Reach = a.Chain.Reach(drafted)
+		a.Bases.Add(drafted.Vouches)
+	}
+	starts := job.Starts(a.Bases.Word())
+	if best := starts[0]; best.Replayed == 0 || best.Replayed+shortTail < job.Head.Size() || a.Purpose == ForSitting {
+		a.Bases.Ask(ctx, a.Log)
+		starts = job.Starts(a.Bases.Word())
+	}
+	return job, starts
+}
+
+// replayed is coldstart.Job.Replayed. It reads only headers, so the progress may yet prove to be of no use.
+func (a *Auditor) replayed(r *Result, base *trust.SignedBase) (most uint64) {
+	dir, reach, end := saved.Folder(a.Dir, a.shelf(base)), r.Findings.Ruling.Reach(), a.progressEnd(base)
+	for _, p := range append(saved.PeekAll(dir), a.heldOn(base)) {
+		if p == nil || p.Tree.Size >= end || p.Tree.Size <= most {
+			continue
+		}
+		isSpared := p.Tree.Size <= reach || p.Reach == reach && reach > 0 || !p.Draft.IsZero() && p.Draft == a.Draft.Digest()
+		if isSpared && p.Tree.Size <= r.Head.Tree.Size() {
+			most = p.Tree.Size
+		}
+	}
+	return most
+}
+
+// progressEnd is the size from which on progress that rests on a base is too long for Passes.
+func (a *Auditor) progressEnd(base *trust.SignedBase) uint64 {
+	end := uint64(math.MaxUint64)
+	for _, size := range a.Passes {
+		if size > (coldstart.Start{Base: base}).Size() {
+			end = min(end, size)
+		}
+	}
+	return end
+}
+
+// heldOn returns the progress of From, if that rests on this base.
+func (a *Auditor) heldOn(base *trust.SignedBase) *saved.Progress {
+	if held := a.From.progress(); held != nil && saved.Folder("", a.From.shelf) == saved.Folder("", a.shelf(base)) {
+		return held
+	}
+	return nil
+}
+
+// open returns the first of some starts that can be had. Entry 0, which is among them, always can.
+func (a *Auditor) open(ctx context.Context, r *Result, job coldstart.Job, starts []coldstart.Start, keepWaypoints bool) (*start, error) {
+	for ; ; coldstart.Rank(starts) {
+		next := &starts[0]
+		s := a.resumeOn(r, next.Base, keepWaypoints)
+		if s.earlier == nil && next.Replayed > 0 { // Another may now be better.
+			next.Replayed = 0
+			continue
+		}
+		if s.base == nil {
+			return s, nil
+		}
+		err := a.restOnBase(ctx, r, job, s)
+		if err == nil {
+			return s, nil
+		}
+		if errors.Is(err, coldstart.ErrCutOff) || ctx.Err() != nil {
+			return nil, fmt.Errorf("fetching the base at entry %d: %w. Run again to go on with it, or give --from-start", s.base.Size, cmp.Or(ctx.Err(), err))
+		}
+		a.Log.Printf("WARNING: going further back than the base at entry %d, since %v", s.base.Size, err)
+		starts = starts[1:]
+	}
+}
+
+// restOnBase gives s its base as a waypoint, and as the progress if it has no other.
+func (a *Auditor) restOnBase(ctx context.Context, r *Result, job coldstart.Job, s *start) error {
+	b, err := a.Bases.Describe(ctx, s.base.BaseID)
+	if err == nil {
+		err = job.Check(r.input, b)
+	}
+	if err != nil {
+		return err
+	}
+	w := &baseWaypoint{ctx: ctx, auditor: a, of: r, base: b}
+	s.waypoints = w
+	// If the ruling reaches into the progress, the base is needed again. It is fetched now, while another can still be chosen.
+	if s.earlier != nil && a.replayed(r, s.base) > 0 {
+		return nil
+	}
+	a.Log.Printf("starting from the base at entry %d, for which %s vouched", b.Tree.Size, strings.Join(s.base.Signers, ", "))
+	if w.loaded, err = w.load(); err == nil && s.earlier == nil {
+		s.earlier, w.loaded = &saved.Progress{Registry: b.Registry, Tree: b.Tree, Replay: w.loaded, IsWaypoint: true}, nil
+	}
+	return err
+}
+
+// A baseWaypoint is the replay.Waypoints that has one base.
+type baseWaypoint struct {
+	ctx     context.Context // a waypoint's methods take none
+	auditor *Auditor
+	of      *Result
+	base    *bases.Base
+	// loaded, unless nil, is for the next Load, which lets go of it.
+	loaded *replay.Result
+}
+
+func (w *baseWaypoint) Sizes() []uint64 { return []uint64{w.base.Tree.Size} }
+
+func (w *baseWaypoint) Load(uint64) (loaded *replay.Result) {
+	if loaded, w.loaded = w.loaded, nil; loaded != nil {
+		return loaded
+	}
+	loaded, err := w.load()
+	if err != nil {
+		w.auditor.Log.Printf("WARNING: replaying from entry 0, since the base at entry %d is of no use any more: %v", w.base.Tree.Size, err)
+	}
+	return loaded
+}
+
+func (w *baseWaypoint) load() (*replay.Result, error) {
+	a := w.auditor
+	pieces, err := a.Bases.Fetch(w.ctx, w.base, a.Log)
+	if err != nil {
+		return nil, err
+	}
+	// The link would be idle while the state is built.
+	var isBuilt atomic.Bool
+	var stocking sync.WaitGroup
+	stocking.Go(func() { w.of.Log.StockUp(w.ctx, w.base.Tree.Size, func() bool { return !isBuilt.Load() }) })
+	defer stocking.Wait()
+	defer isBuilt.Store(true)
+	return replay.FromBase(w.ctx, w.of.input, bases.RecordsOf(a.Chain, nil), w.base, pieces)
+}
+
+// statesOnDisk is the room that an audit's directory needs beside its own copy: for the replays with and
+// without the ruling, for one that is being replaced, and for two bases' compressed pieces.
+const statesOnDisk = 4
+
+// sizeOwnCopy lets the own copy take all the disk that the states do not need, if a base shows how large those are.
+func (a *Auditor) sizeOwnCopy(ctx context.Context, read *provenlog.Log, start uint64) {
+	if a.Bases == nil {
+		return
+	}
+	states := uint64(2 * statesOnDisk)
+	for _, size := range a.Passes { // A sitting keeps the pieces of each, which compress to half.
+		if size > start {
+			states++
+		}
+	}
+	if need := states / 2 * a.Bases.StateBytes(ctx); need > 0 {
+		read.LeaveFree(need - min(need, saved.BytesOnBases(a.Dir)))
+	}
+}
+
+// mostStocked bounds what is fetched with no ruling: over a year of the largest registry's entries, or 14 GB.
+const mostStocked = 1 << 27
+
+// StockUp is for the wait until a ruling comes. That decides which base's state is needed, but every base needs the newest entries. So it
+// fetches those, backwards from the head to the oldest vouched base, for as long as isWanted. With no such base it does nothing.
+func (a *Auditor) StockUp(ctx context.Context, s *settle.Standing, isWanted func() bool) {
+	if a.Bases == nil {
+		return
+	}
+	a.Bases.Look(a.Dir, a.Sources)
+	a.Bases.Ask(ctx, a.Log)
+	vouched, size := a.Bases.Word().Vouched(rules.Ruling{}), s.Head.Tree.Size()
+	vouched = slices.DeleteFunc(vouched, func(b trust.SignedBase) bool { return b.Size+mostStocked < size })
+	if len(vouched) == 0 {
+		return
+	}
+	read := provenlog.NewLog(s.Head.Tree, provenlog.Lost(a.Chain.Records(0)...))
+	a.sizeOwnCopy(ctx, read, size)
+	a.Log.Printf("waiting for the ruling: meanwhile fetching entries backwards, from %d to %d", size, vouched[0].Size)
+	a.Log.Printf("fetched the entries back to %d", read.StockUp(ctx, vouched[0].Size, isWanted))
+}
+
+// RemoveTemps deletes what a crash left half written in Dir. Only the holder of its lock may call it, before it writes.
+func (s *Setup) RemoveTemps() error {
+	err := errors.Join(durable.RemoveTemps(s.Dir), basestore.Folder(filepath.Join(s.Dir, workdir.BasesDir)).RemoveTemps())
+	for _, folder := range saved.Folders(s.Dir) {
+		err = errors.Join(err, durable.RemoveTemps(folder))
+	}
+	return err
+}
