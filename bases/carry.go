@@ -47,9 +47,7 @@ type Remark struct {
 	Irregular, Besides rules.Irregularity
 	// Rival is the only holder that had a taken handle, or zero.
 	Rival entry.HolderID
-	// Forged is the fault that a voided change would have had without any ruling.
-	Forged rules.Fault
-	Flags  Flags
+	Flags Flags
 }
 
 // Flags are part of a Remark.
@@ -98,7 +96,7 @@ func (it *Item) append(b []byte) []byte {
 	}
 	if why := it.Remark; why != (Remark{}) {
 		b[at] |= hasRemark
-		b = append(b, byte(why.Irregular), byte(why.Besides), byte(why.Forged), byte(why.Flags))
+		b = append(b, byte(why.Irregular), byte(why.Besides), byte(why.Flags))
 		if why.Irregular == rules.TakenHandle {
 			b = append(b, why.Rival[:]...)
 		}
@@ -145,7 +143,7 @@ func parseItem(b []byte) (*Item, error) {
 		it.Names = readList[entry.HolderID](&r)
 	}
 	if parts&hasRemark != 0 {
-		it.Remark = Remark{Irregular: rules.Irregularity(r.Byte()), Besides: rules.Irregularity(r.Byte()), Forged: rules.Fault(r.Byte()), Flags: Flags(r.Byte())}
+		it.Remark = Remark{Irregular: rules.Irregularity(r.Byte()), Besides: rules.Irregularity(r.Byte()), Flags: Flags(r.Byte())}
 		if it.Remark.Irregular == rules.TakenHandle {
 			it.Remark.Rival = r.Hash()
 		}
@@ -174,7 +172,7 @@ func (it *Item) check() error {
 	case it.Verdict != nil && (it.Verdict.Index != it.Index || op != nil && it.Verdict.ID != it.Change.ID()):
 		return fmt.Errorf("the item on entry %d has another's verdict", it.Index)
 	case why.Flags >= endOfFlags, why.Flags&RecordOrder != 0 && !isRecord, why.Flags&ChoseCountry != 0 && !isFields,
-		(why.Irregular == rules.PartOfName) && !isRecord:
+		why.Irregular == rules.PartOfName && !isRecord:
 		return fmt.Errorf("the remark on entry %d does not suit its change", it.Index)
 	}
 	return nil

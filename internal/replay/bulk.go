@@ -19,7 +19,7 @@ var growHeap = sync.OnceFunc(func() { memory.Expect(16 << 30) })
 // bulk replays the log after base in hash tables, and builds the Merkle trie once at the end.
 func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	defer memory.Lean(r.scanLimits().memoryOfMany())()
-	if err := r.makeBasesNear(ctx, base); err != nil {
+	if err := r.makeBasesNear(base); err != nil {
 		return nil, err
 	}
 	p, err := r.loadSealing(base, r.sealsOnTheWay(base))

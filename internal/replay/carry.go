@@ -107,8 +107,7 @@ func carriedRemark(r *Remark, isDecided bool) bases.Remark {
 	}
 	// A claim on an assignment has been judged for good.
 	choseCountry := r.Stated.Claimed != 0 && codeOf(r.action) == entry.CodeSetFields
-	carried := bases.Remark{Forged: r.Forged}
-	carried.Flags = flag(choseCountry, bases.ChoseCountry) | flag(r.RecordOrder, bases.RecordOrder) | flag(r.Stolen, bases.Stolen)
+	carried := bases.Remark{Flags: flag(choseCountry, bases.ChoseCountry) | flag(r.RecordOrder, bases.RecordOrder) | flag(r.Stolen, bases.Stolen)}
 	if !isDecided {
 		carried.Irregular, carried.Besides = r.Irregular, r.Besides
 		carried.Flags |= flag(r.FalseClaim, bases.FalseClaim) | flag(r.EndsUnseenList, bases.EndsUnseenList)
@@ -122,7 +121,7 @@ func carriedRemark(r *Remark, isDecided bool) bases.Remark {
 func reasonsOf(r bases.Remark) Reasons {
 	has := func(flag bases.Flags) bool { return r.Flags&flag != 0 }
 	why := Reasons{
-		Irregular: r.Irregular, Besides: r.Besides, Rival: r.Rival, Forged: r.Forged,
+		Irregular: r.Irregular, Besides: r.Besides, Rival: r.Rival,
 		FalseClaim: has(bases.FalseClaim), EndsUnseenList: has(bases.EndsUnseenList), RecordOrder: has(bases.RecordOrder), Stolen: has(bases.Stolen),
 	}
 	if has(bases.ChoseCountry) {

@@ -145,7 +145,10 @@ func noCounts() *holderCounts { return &holderCounts{clean: bases.Counts{{Holder
 
 // straysAt returns those of the entry at index.
 func (c *holderCounts) straysAt(index uint64) (holders []entry.HolderID) {
-	b, _ := c.strays.Find(index)
+	b, found := c.strays.Find(index)
+	if !found {
+		return nil
+	}
 	for holder := range slices.Chunk(b, len(entry.HolderID{})) {
 		holders = append(holders, entry.HolderID(holder))
 	}

@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,10 +31,11 @@ type Bases struct {
 // MakeBases only makes options.Bases. It starts at the longest of options.Prior that ends before them all, and uses no workers.
 // The base at the very end of a finished replay costs no other, given that as From. A base that lacks an entry which no record gave up fails with ErrGap.
 func MakeBases(ctx context.Context, log Log, options Options) error {
-	maker, err := newBaseMaker(log, options)
+	maker, err := newBaseMaker(ctx, log, options)
 	if err != nil {
 		return err
 	}
+	defer maker.close()
 	return maker.makeRest(ctx, log, options, nil)
 }
 
@@ -43,12 +43,13 @@ func MakeBases(ctx context.Context, log Log, options Options) error {
 var ErrGap = errors.New("the replay and the records differ in which entries are lost")
 
 func replayMakingBases(ctx context.Context, log Log, options Options) (*Result, error) {
-	maker, err := newBaseMaker(log, options)
+	maker, err := newBaseMaker(ctx, log, options)
 	if err != nil {
 		return nil, err
 	}
+	defer maker.close()
 	result, err := job{Log: log, Options: options, maker: maker}.play(ctx)
-	if err = cmp.Or(err, maker.wait()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if err := maker.makeRest(ctx, log, options, result); err != nil {
@@ -60,12 +61,15 @@ func replayMakingBases(ctx context.Context, log Log, options Options) (*Result, 
 // A baseMaker has the bases that are left. One is written at a time, while the replay goes on.
 type baseMaker struct {
 	*Bases
-	left    []uint64
+	left []uint64
+	// ctx is that of the writing, which outlasts the scan that it begins in.
+	ctx     context.Context
+	stop    context.CancelFunc
 	writing sync.WaitGroup
 	err     error
 }
 
-func newBaseMaker(log Log, options Options) (*baseMaker, error) {
+func newBaseMaker(ctx context.Context, log Log, options Options) (*baseMaker, error) {
 	m := &baseMaker{Bases: options.Bases, left: slices.Compact(slices.Sorted(slices.Values(options.Bases.Sizes)))}
 	epochs, reach := len(m.Records.Epochs), options.Pending.Reach()
 	if epochs != len(log.Epochs) && epochs != len(log.Epochs)+1 {
@@ -79,7 +83,14 @@ func newBaseMaker(log Log, options Options) (*baseMaker, error) {
 			return nil, fmt.Errorf("the ruling reaches into the base of %d entries, and is in no record", size)
 		}
 	}
+	m.ctx, m.stop = context.WithCancel(ctx)
 	return m, nil
+}
+
+// close gives up any base in hand.
+func (m *baseMaker) close() {
+	m.stop()
+	m.writing.Wait()
 }
 
 // wait returns once the base in hand is written, with the first failure.
@@ -102,12 +113,12 @@ func (r *run) leadsTo(from *Result, size uint64) bool {
 }
 
 // makeBasesNear begins to make those for which the tables could not pause any later than from.
-func (r *run) makeBasesNear(ctx context.Context, from *Result) error {
-	return r.makeBasesIf(ctx, from, func(size uint64) bool { return r.pauseFor(size) <= from.Size })
+func (r *run) makeBasesNear(from *Result) error {
+	return r.makeBasesIf(from, func(size uint64) bool { return r.pauseFor(size) <= from.Size })
 }
 
 // makeBasesIf begins to make some bases on the trie of a result.
-func (r *run) makeBasesIf(ctx context.Context, from *Result, wanted func(size uint64) bool) error {
+func (r *run) makeBasesIf(from *Result, wanted func(size uint64) bool) error {
 	m := r.maker
 	if m == nil {
 		return nil
@@ -130,8 +141,8 @@ func (r *run) makeBasesIf(ctx context.Context, from *Result, wanted func(size ui
 	aside.maker = nil
 	m.writing.Go(func() {
 		for i := 0; i < len(sizes) && m.err == nil; i++ {
-			if from, m.err = aside.tailTo(ctx, from, sizes[i]); m.err == nil {
-				m.err = m.write(ctx, aside, from)
+			if from, m.err = aside.tailTo(m.ctx, from, sizes[i]); m.err == nil {
+				m.err = m.write(m.ctx, aside, from)
 			}
 		}
 	})
@@ -178,7 +189,7 @@ func (p *pipeline) playPastBases(ctx context.Context, end uint64) error {
 		if err := p.putState(ctx, result, nil); err != nil {
 			return err
 		}
-		if err := p.makeBasesNear(ctx, result); err != nil {
+		if err := p.makeBasesNear(result); err != nil {
 			return err
 		}
 	}
@@ -186,8 +197,7 @@ func (p *pipeline) playPastBases(ctx context.Context, end uint64) error {
 }
 
 // makeRest makes the bases that are left, in a replay of their own. finished is nil, or the result of the whole log.
-func (m *baseMaker) makeRest(ctx context.Context, log Log, options Options, finished *Result) (err error) {
-	defer func() { err = cmp.Or(err, m.wait()) }()
+func (m *baseMaker) makeRest(ctx context.Context, log Log, options Options, finished *Result) error {
 	whole, err := newRun(job{Log: log, Options: options, maker: m})
 	if err != nil {
 		return err
@@ -199,12 +209,12 @@ func (m *baseMaker) makeRest(ctx context.Context, log Log, options Options, fini
 		finished = options.From
 	}
 	if finished != nil {
-		if err := r.makeBasesIf(ctx, finished, func(size uint64) bool { return size == finished.Size }); err != nil {
+		if err := r.makeBasesIf(finished, func(size uint64) bool { return size == finished.Size }); err != nil {
 			return err
 		}
 	}
 	if len(m.left) == 0 {
-		return nil
+		return m.wait()
 	}
 	from := whole.startFor(m.left[0], m.Records)
 	if from == nil {
@@ -221,7 +231,10 @@ func (m *baseMaker) makeRest(ctx context.Context, log Log, options Options, fini
 			return err
 		}
 	}
-	return r.makeBasesIf(ctx, from, func(uint64) bool { return true })
+	if err := r.makeBasesIf(from, func(uint64) bool { return true }); err != nil {
+		return err
+	}
+	return m.wait()
 }
 
 // startFor returns the longest earlier result from which a base can be made, or nil.

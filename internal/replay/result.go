@@ -14,8 +14,8 @@ import (
 type Result struct {
 	Size  uint64
 	State *state.State
-	// Origin is the base that it goes back to, or zero if it goes back to entry 0. Before that base it has read no entry. So it
-	// lists nothing there to Review, no overwritten edit, no lapsed transfer and no change that swells answers.
+	// Origin is the base that it goes back to, or zero if it goes back to entry 0. Before that base it has read no entry. So it has
+	// nothing there to Review, and no remark that a change Expires, Swells, LacksKeys, was Forged or Displaced another.
 	Origin trust.BaseID
 	// Gaps are the entries that it went without, with those of the result that it went on from.
 	Gaps Gaps
