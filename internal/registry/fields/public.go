@@ -88,6 +88,16 @@ func (d *Disclosure) Add(s Subject, name, value string) (personal bool) {
 	if value == "" {
 		return false
 	}
+	field := d.field(name)
+	field.Values++
+	personal = !s.Public(name, value)
+	if personal {
+		field.Personal++
+	}
+	return personal
+}
+
+func (d *Disclosure) field(name string) *PublicField {
 	field := d.fields[name]
 	if field == nil {
 		if d.fields == nil {
@@ -96,12 +106,16 @@ func (d *Disclosure) Add(s Subject, name, value string) (personal bool) {
 		field = &PublicField{Name: name}
 		d.fields[name] = field
 	}
-	field.Values++
-	personal = !s.Public(name, value)
-	if personal {
-		field.Personal++
+	return field
+}
+
+// Merge adds what another has counted.
+func (d *Disclosure) Merge(other Disclosure) {
+	for name, counted := range other.fields {
+		field := d.field(name)
+		field.Values += counted.Values
+		field.Personal += counted.Personal
 	}
-	return personal
 }
 
 // Fields lists what was counted, by name.

@@ -9,7 +9,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/fields"
-	"meridian.example/cadastre/internal/registry/rpsl"
 )
 
 // An RPSL dump does not say when it was made, and routes, domains and sets are stored without their dates. So a registry
@@ -94,15 +93,14 @@ type fileDates struct {
 	dated, atNewest int
 }
 
-func (d *fileDates) note(p *paragraph) {
+func (d *fileDates) note(p *parsed) {
 	if p.deleted {
 		return
 	}
-	class := string(p.name(p.attrs[0]))
-	if slices.Contains(routingClasses, class) || slices.Contains([]string{"inetnum", "inet6num", "aut-num", "organisation"}, class) {
-		d.classes[class] = true
+	if slices.Contains(routingClasses, p.class) || slices.Contains(importedClasses, p.class) {
+		d.classes[p.class] = true
 	}
-	_, date := rpsl.Dates(p.lines("last-modified") + "\n" + p.lines("changed"))
+	date := p.date
 	if date.IsZero() || !d.tomorrow.IsZero() && date.After(d.tomorrow) {
 		return
 	}

@@ -89,32 +89,47 @@ func subjectOf(item entry.Imported) fields.Subject {
 	return fields.Numbers
 }
 
-// disclose counts fields that are to be public, and returns as much of them as may be.
-func (l *loader) disclose(about fields.Subject, written entry.Fields, at Place) entry.Fields {
-	isPersonal := false
+// A disclosure is what some items would make public. Each core fills one of its own.
+type disclosure struct {
+	publish []string
+	public  fields.Disclosure
+	notes   []fieldNote
+}
+
+// A fieldNote tells of a value that is personal, or else that breaks its standard.
+type fieldNote struct {
+	name   string
+	at     Place
+	breaks error
+}
+
+// add counts fields that are to be public, and returns as much of them as may be.
+func (d *disclosure) add(about fields.Subject, written entry.Fields, at Place) entry.Fields {
+	hasStrays := false
 	for name, value := range written.All() {
 		// The objects inside that field are counted under their own attributes' names.
-		if name != rpsl.FieldDuplicates && l.public.Add(about, name, value) {
-			isPersonal = true
-			if len(l.personal[name]) < mostStrays {
-				l.personal[name] = append(l.personal[name], at)
-			}
+		if name != rpsl.FieldDuplicates && d.public.Add(about, name, value) {
+			d.notes, hasStrays = append(d.notes, fieldNote{name, at, nil}), hasStrays || d.lacksConsent(name)
 		}
 		if err := fields.Check(name, value); err != nil {
-			l.loseOf(LossBadValues, name, at, Note, "%v; RDAP and WHOIS would show it only as a remark", err)
+			d.notes = append(d.notes, fieldNote{name, at, err})
 		}
 	}
-	if isPersonal {
-		return l.withoutStrays(about, written)
+	if hasStrays {
+		return d.withoutStrays(about, written)
 	}
 	return written
 }
 
+func (d *disclosure) lacksConsent(name string) bool {
+	return isFreeText(name) && !slices.Contains(d.publish, name)
+}
+
 // withoutStrays takes out the lines that need consent and lack it. Unless those are rare, checkConsent stops the import instead.
-func (l *loader) withoutStrays(about fields.Subject, written entry.Fields) entry.Fields {
+func (d *disclosure) withoutStrays(about fields.Subject, written entry.Fields) entry.Fields {
 	kept := written.Map()
 	for name, value := range kept {
-		if isFreeText(name) && !slices.Contains(l.options.Publish, name) {
+		if d.lacksConsent(name) {
 			lines := slices.DeleteFunc(strings.Split(value, "\n"), func(line string) bool { return !about.Public(name, line) })
 			if kept[name] = strings.Join(lines, "\n"); strings.Trim(kept[name], "\n") == "" {
 				delete(kept, name)
@@ -122,6 +137,26 @@ func (l *loader) withoutStrays(about fields.Subject, written entry.Fields) entry
 		}
 	}
 	return entry.NewFields(kept)
+}
+
+func (l *loader) newDisclosure() *disclosure { return &disclosure{publish: l.options.Publish} }
+
+// disclose is disclosure.add for one item.
+func (l *loader) disclose(about fields.Subject, written entry.Fields, at Place) entry.Fields {
+	d := l.newDisclosure()
+	defer l.noteDisclosure(d)
+	return d.add(about, written, at)
+}
+
+func (l *loader) noteDisclosure(d *disclosure) {
+	l.public.Merge(d.public)
+	for _, n := range d.notes {
+		if n.breaks != nil {
+			l.loseOf(LossBadValues, n.name, n.at, Note, "%v; RDAP and WHOIS would show it only as a remark", n.breaks)
+		} else if len(l.personal[n.name]) < mostStrays {
+			l.personal[n.name] = append(l.personal[n.name], n.at)
+		}
+	}
 }
 
 // isFreeText reports whether a field is known, and means nothing to the registry itself.

@@ -144,7 +144,7 @@ func (l *loader) checkFreeRows(paired map[string]*holder) {
 		o := &l.objects[i]
 		org := strings.ToUpper(l.orgOf(o))
 		h := l.holders[org]
-		if h == nil && l.direct(o) {
+		if h == nil && paired[org] != nil && l.direct(o) {
 			h = paired[org]
 		}
 		if h == nil {

@@ -57,12 +57,6 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 	}
 	first := entry.Hash(head[len(manifestVersion):])
 	report := &Report{Manifest: first, Findings: []Finding{}, Lost: []Loss{}}
-	counts := map[entry.What]*int{
-		entry.ImportHolder:  &report.Holders,
-		entry.ImportHolding: &report.Holdings,
-		entry.ImportRecord:  &report.Records,
-		entry.ImportSet:     new(int),
-	}
 	chunks := newChunkList()
 	var public fields.Disclosure
 	for want := first; !want.IsZero(); {
@@ -79,7 +73,7 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		for _, item := range slices.DeleteFunc(items, IsOldDatabase) {
-			*counts[item.What]++
+			report.countItem(item)
 			for name, value := range item.Fields.All() {
 				public.Add(subjectOf(item), name, value)
 			}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/codec"
@@ -76,88 +77,58 @@ func (p *paragraph) secondKey() string {
 	return ""
 }
 
-func (l *loader) addParagraph(p *paragraph) {
-	l.report.Objects.Read++
-	class := string(p.name(p.attrs[0]))
-	key := rpsl.Uncomment(string(p.value(p.attrs[0])))
-	if second := p.secondKey(); second != "" {
-		l.report.add(p.at, Conflict, "the %s object has a second key, in its attribute %q; is an empty line missing before it?", class, second)
+// A parsed is all that can be told of a paragraph without the others.
+type parsed struct {
+	*paragraph
+	class, key, second string
+	date               time.Time
+	// The rest is only of the importedClasses.
+	numbers number.Range
+	source  source
+	// repeatsRow marks an organisation that an export made up.
+	repeatsRow bool
+	fields     entry.Fields
+	// omitted are the fields that the options leave out.
+	omitted []string
+	err     error
+}
+
+func (p *parsed) parse(o *Options, withDate bool) {
+	p.class, p.key, p.second = string(p.name(p.attrs[0])), rpsl.Uncomment(string(p.value(p.attrs[0]))), p.secondKey()
+	if withDate {
+		_, p.date = rpsl.Dates(p.lines("last-modified") + "\n" + p.lines("changed"))
+	}
+	if !slices.Contains(importedClasses, p.class) {
 		return
 	}
-	if p.deleted {
-		l.report.Objects.LeftOut++
-		l.count(LossDeleted, "", p.at)
+	if p.class == "organisation" {
+		p.err = CheckID(p.key)
+	} else if p.numbers, p.err = number.Parse(p.key); p.err == nil && rpsl.Class(p.numbers.Family) != p.class {
+		p.err = fmt.Errorf("%s is not the key of an %s", p.numbers, p.class)
+	}
+	if p.err != nil {
 		return
 	}
-	if slices.Contains(routingClasses, class) {
-		if !slices.Contains(l.options.AcceptLoss, class) {
-			l.addRouting(class, key, p)
-			return
-		}
-		l.leaveOut(routingKey(class, key, p), "--accept-loss leaves out its class")
-	}
-	var r number.Range
-	var err error
-	switch class {
-	case "organisation":
-		err = CheckID(key)
-	case "inetnum", "inet6num", "aut-num":
-		if r, err = number.Parse(key); err == nil && rpsl.Class(r.Family) != class {
-			err = fmt.Errorf("%s is not the key of an %s", r, class)
-		}
-	default:
-		// Anything else would be the lost half of an object.
-		if !slices.Contains(otherClasses, class) {
-			l.report.add(p.at, Conflict, "%.40q is not a class of object; is there a stray empty line before it?", class)
-		}
-		l.report.Objects.OtherClasses++
-		l.count(LossOtherClasses, class, p.at)
-		if class == "role" || class == "person" || class == "irt" {
-			l.addContact(class, key, p)
-		}
-		return
-	}
-	source := sourceOf(p)
+	p.source = sourceOf(p.paragraph)
+	attrs := slices.Clone(p.attrs[1:])
 	// Such an object adds nothing to its row but a source. A later dump keeps it whole, since that is compared with an export.
-	if p.madeUp && l.options.Stored == nil && err == nil {
-		p.attrs = slices.DeleteFunc(p.attrs, func(a attribute) bool { return string(p.name(a)) == "source" })
-		if class == "organisation" && len(p.attrs) == 1 {
-			l.report.Objects.Duplicates++
-			return
-		}
+	if p.madeUp && o.Stored == nil {
+		attrs = slices.DeleteFunc(attrs, func(a attribute) bool { return string(p.name(a)) == "source" })
+		p.repeatsRow = p.class == "organisation" && len(attrs) == 0
 	}
-	var fields entry.Fields
-	if err == nil {
-		fields, err = l.fields(p)
-	}
-	switch {
-	case err != nil:
-		l.report.add(p.at, Conflict, "%v", err)
-	case class == "organisation" && get(fields, entry.FieldHandle) != "" && !strings.EqualFold(get(fields, entry.FieldHandle), key):
-		l.report.add(p.at, Conflict, "the attribute %q has a name that the import itself fills in; rename it", entry.FieldHandle)
-	case class == "organisation":
-		l.orgs = append(l.orgs, organisation{key, fields, p.at})
-	default:
-		o := object{Range: r, at: p.at, source: source}
-		l.setFields(&o, fields)
-		l.objects = append(l.objects, o)
-		if r.Family == number.ASN && r.First == r.Last {
-			p.autNum.Range = r
-			l.autNums = append(l.autNums, p.autNum)
-		}
+	if p.err = p.encode(attrs, o.Omit); p.err == nil && !p.isTooLong() {
+		p.err = p.fields.Check()
 	}
 }
 
-// maxFields leaves room in an entry for a name and for a row's fields.
-const maxFields = 48 << 10
+func (p *parsed) isTooLong() bool { return len(p.fields) > entry.MaxFieldValue }
 
-// fields encodes all but the first attribute. Repeats become lines of one field.
+// encode sets the fields. Repeats become lines of one field.
 // A link to an abuse contact that is to be omitted stays until it has been followed.
-func (l *loader) fields(p *paragraph) (entry.Fields, error) {
-	attrs := slices.Clone(p.attrs[1:])
+func (p *parsed) encode(attrs []attribute, omit []string) error {
 	slices.SortStableFunc(attrs, func(a, b attribute) int { return bytes.Compare(p.name(a), p.name(b)) })
 	fields := make(entry.Fields, 0, len(p.text)-p.attrs[0].end+2*len(attrs))
-	var value []byte
+	value := make([]byte, 0, 256)
 	for i, a := range attrs {
 		name := p.name(a)
 		value = append(value, bytes.TrimSpace(p.value(a))...)
@@ -166,18 +137,90 @@ func (l *loader) fields(p *paragraph) (entry.Fields, error) {
 			continue
 		}
 		if rpsl.Reserved(string(name)) || routes.IsField(string(name)) {
-			return nil, fmt.Errorf("the attribute %q has a name that the import itself fills in; rename it", name)
+			return fmt.Errorf("the attribute %q has a name that the import itself fills in; rename it", name)
 		}
-		if len(bytes.Trim(value, "\n")) > 0 && (!l.omitsValue(string(name), p.at) || slices.Contains(contactLinks, string(name))) {
+		isKept := len(bytes.Trim(value, "\n")) > 0
+		if isKept && slices.Contains(omit, string(name)) {
+			p.omitted, isKept = append(p.omitted, string(name)), slices.Contains(contactLinks, string(name))
+		}
+		if isKept {
 			fields = codec.AppendBytes(codec.AppendBytes(fields, name), value)
 		}
 		value = value[:0]
 	}
-	if len(fields) > entry.MaxFieldValue {
-		fields = l.trim(fields.Map(), p.at)
-	}
-	return fields, fields.Check()
+	p.fields = fields
+	return nil
 }
+
+func (l *loader) addParagraph(p *parsed) {
+	l.report.Objects.Read++
+	class, key := p.class, p.key
+	if p.second != "" {
+		l.report.add(p.at, Conflict, "the %s object has a second key, in its attribute %q; is an empty line missing before it?", class, p.second)
+		return
+	}
+	if p.deleted {
+		l.report.Objects.LeftOut++
+		l.count(LossDeleted, "", p.at)
+		return
+	}
+	if slices.Contains(importedClasses, class) {
+		l.addImported(p)
+		return
+	}
+	if slices.Contains(routingClasses, class) {
+		if !slices.Contains(l.options.AcceptLoss, class) {
+			l.addRouting(class, key, p.paragraph)
+			return
+		}
+		l.leaveOut(routingKey(class, key, p.paragraph), "--accept-loss leaves out its class")
+	}
+	// Anything else would be the lost half of an object.
+	if !slices.Contains(otherClasses, class) {
+		l.report.add(p.at, Conflict, "%.40q is not a class of object; is there a stray empty line before it?", class)
+	}
+	l.report.Objects.OtherClasses++
+	l.count(LossOtherClasses, class, p.at)
+	if class == "role" || class == "person" || class == "irt" {
+		l.addContact(class, key, p.paragraph)
+	}
+}
+
+// addImported takes an object of one of the importedClasses.
+func (l *loader) addImported(p *parsed) {
+	if p.repeatsRow {
+		l.report.Objects.Duplicates++
+		return
+	}
+	for _, name := range p.omitted {
+		l.omitsValue(name, p.at)
+	}
+	fields, err := p.fields, p.err
+	if p.isTooLong() {
+		fields = l.trim(fields.Map(), p.at)
+		err = fields.Check()
+	}
+	switch {
+	case err != nil:
+		l.report.add(p.at, Conflict, "%v", err)
+	case p.class == "organisation" && get(fields, entry.FieldHandle) != "" && !strings.EqualFold(get(fields, entry.FieldHandle), p.key):
+		l.report.add(p.at, Conflict, "the attribute %q has a name that the import itself fills in; rename it", entry.FieldHandle)
+	case p.class == "organisation":
+		l.orgs = append(l.orgs, organisation{p.key, fields, p.at})
+	default:
+		o := object{Range: p.numbers, at: p.at, source: p.source}
+		l.setFields(&o, fields)
+		l.objects = append(l.objects, o)
+		if r := p.numbers; r.Family == number.ASN && r.First == r.Last {
+			said := p.autNum
+			said.Range = r
+			l.autNums = append(l.autNums, said)
+		}
+	}
+}
+
+// maxFields leaves room in an entry for a name and for a row's fields.
+const maxFields = 48 << 10
 
 // trim cuts the longest values until the fields fit a record. The routing
 // policies of large networks do not.

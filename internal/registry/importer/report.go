@@ -96,6 +96,18 @@ func (r *Report) sort() {
 	})
 }
 
+func (r *Report) countItem(item entry.Imported) {
+	switch item.What {
+	case entry.ImportHolder:
+		r.Holders++
+	case entry.ImportHolding:
+		r.Holdings++
+	case entry.ImportRecord:
+		r.Records++
+	case entry.ImportSet:
+	}
+}
+
 // Count returns the number of findings of a kind.
 func (r *Report) Count(kind string) (n int) {
 	for _, f := range r.Findings {

@@ -11,9 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/spans"
-	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/internal/registry/rpsl"
-	"meridian.example/cadastre/number"
 )
 
 // finish checks the files against each other and makes the manifest.
@@ -23,7 +21,7 @@ func (l *loader) finish() (*Result, error) {
 	if l.report.Count(Conflict) == 0 {
 		l.resolve(chunks)
 	}
-	if err := cmp.Or(l.store.err, chunks.list.Err()); err != nil {
+	if err := cmp.Or(l.store.err(), chunks.list.Err()); err != nil {
 		return nil, inTemporaryFile(err)
 	}
 	if l.report.Count(Conflict) == 0 {
@@ -64,62 +62,15 @@ func (l *loader) resolve(chunks *chunkList) {
 	assignments := l.placeObjects(holdings)
 	routing := l.placeRouting(holdings, paired)
 
-	var m entry.Manifest
-	add := func(at Place, count *int, item entry.Imported) {
-		*count++
-		item.Fields = l.disclose(subjectOf(item), item.Fields, at)
-		if err := m.Add(item); err != nil {
-			l.report.add(at, Conflict, "it cannot be stored: %v", err)
-		}
-		chunks.add(m.TakeFull()...)
-	}
-	for _, key := range slices.Sorted(maps.Keys(l.holders)) {
-		h := l.holders[key]
-		add(h.at, &l.report.Holders, entry.Imported{What: entry.ImportHolder, Holder: h.identity, Fields: l.holderFields(h)})
-	}
-	if item, isDated := l.oldDatabase(); isDated {
-		_ = m.Add(item) // it is short and well formed
-	}
-	for _, h := range holdings {
-		item := entry.Imported{What: entry.ImportHolding, Holder: entry.Pool, Name: entry.Name{Range: h.Range}}
-		if h.holder != nil {
-			item.Holder = h.holder.identity
-		}
-		add(h.at, &l.report.Holdings, item)
-	}
-	isBare := l.bareRows()
-	for _, h := range holdings {
-		if isBare(&h) {
-			continue
-		}
-		at, numbers := h.at, h.Range
-		if h.own != nil {
-			at, numbers = h.own.at, h.own.Range
-		}
-		if numbers.First != h.First { // it shares the record of the holding before
-			continue
-		}
-		add(at, &l.report.Records, entry.Imported{
-			What:   entry.ImportRecord,
-			Name:   entry.Name{Kind: entry.KindHolding, Range: numbers},
-			Fields: routing.take(numbers, l.ownFields(&h)),
-		})
-	}
-	for _, numbers := range slices.SortedFunc(maps.Keys(routing), number.Range.Compare) {
-		at := routing[numbers].at
-		add(at, &l.report.Records, entry.Imported{What: entry.ImportRecord, Name: inforce.Name(numbers), Fields: routing.take(numbers, nil)})
-	}
-	for _, o := range assignments {
-		add(o.at, &l.report.Records, entry.Imported{
-			What:   entry.ImportRecord,
-			Name:   entry.Name{Kind: entry.KindAssignment, Range: o.Range},
-			Fields: l.fieldsOf(o),
-		})
-	}
+	w := &manifestWriter{loader: l, chunks: chunks}
+	w.addHolders()
+	w.addHoldings(holdings)
+	w.addOwnRecords(holdings, routing)
+	w.addAssignments(assignments)
 	for _, list := range l.setLists {
-		add(Place{}, new(int), list)
+		w.add(Place{}, list)
 	}
-	_, last := m.Finish()
+	_, last := w.manifest.Finish()
 	chunks.add(last...)
 }
 

@@ -2,15 +2,11 @@ package importer
 
 import (
 	"bytes"
-	"cmp"
-	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/rpsl"
-	"meridian.example/cadastre/sig"
 )
 
 // An attribute is a name and a value, as offsets into the text of a paragraph.
@@ -27,6 +23,8 @@ type paragraph struct {
 	madeUp bool
 	// deleted says that the old database has deleted it.
 	deleted bool
+	// providers, if the paragraph has no attributes, is what follows rpsl.ProvidersOf in a comment.
+	providers string
 }
 
 func (p *paragraph) name(a attribute) []byte  { return p.text[a.name:a.value] }
@@ -131,89 +129,6 @@ func (p *paragraph) cutComment() []byte {
 	last.end = last.value + len(bytes.TrimRight(value[:start], " "))
 	p.text = p.text[:last.end]
 	return comment
-}
-
-// maxObject is the most text that one object may have.
-const maxObject = 64 << 20
-
-func (l *loader) readRPSL(in *lines) error {
-	p, previous := new(paragraph), new(paragraph)
-	before, contactsBefore := l.report.Objects, l.contactsRead
-	sourced, suspect := true, false
-	dates := fileDates{classes: map[string]bool{}}
-	if l.options.Stored != nil {
-		dates.tomorrow = time.Now().Add(24 * time.Hour)
-	}
-	end := func() {
-		if len(p.attrs) == 0 {
-			return
-		}
-		// A dump has no count. But if each object has a source, the last should too.
-		hasSource := p.has("source")
-		suspect = sourced && len(previous.attrs) > 0 && (!hasSource || in.unended && p.cutLike(previous))
-		sourced = sourced && hasSource
-		p.madeUp, in.madeUp = in.madeUp, false
-		if l.options.Stored != nil || l.options.Custodian != (sig.PublicKey{}) {
-			dates.note(p)
-		}
-		l.addParagraph(p)
-		p, previous = previous, p
-		*p = paragraph{text: p.text[:0], attrs: p.attrs[:0]}
-	}
-	afterBlanks := false // the line before looked empty, but had blanks
-	for ; in.next(); afterBlanks = len(in.text) == 0 && in.padded {
-		if len(p.attrs) == 0 {
-			p.at = in.at
-		}
-		if !in.comment() {
-			if err := l.decodeLine(in); err != nil {
-				return err
-			}
-		}
-		switch {
-		case len(in.text) == 0:
-			end()
-			suspect = suspect && in.unended // a blank line shows that the object is whole
-		case in.comment():
-			l.readComment(in)
-		case len(p.attrs) == 0 && string(in.text) == "EOF":
-			in.atEnd = true
-		case len(p.text) > maxObject:
-			return fmt.Errorf("%s: the object is longer than %d bytes", p.at, maxObject)
-		case p.addLine(in.text):
-			in.atEnd = false
-		case afterBlanks && continues(in.text):
-			return fmt.Errorf("%s: this line continues a value, but the line before has only blanks, which ends the object; put a + at the start of that line", in.at)
-		case in.unended:
-			return cmp.Or(in.err(), fmt.Errorf("%s: the file ends in the middle of a line, so it is truncated; download it again", in.at))
-		default:
-			l.report.add(in.at, Conflict, "%.60q is not an RPSL line, which is \"name: value\" or starts with a blank", in.text)
-		}
-	}
-	if err := in.err(); err != nil {
-		return err
-	}
-	if in.endPromised {
-		return fmt.Errorf("%s: the dump lacks the last line that its head announces, %q, so it is truncated; download it again", in.at, rpsl.EndMark)
-	}
-	end()
-	for _, mark := range []string{rpsl.EndMark, otherEndMark} {
-		if !in.atEnd && bytes.HasSuffix(previous.text, []byte(mark)) {
-			return fmt.Errorf("%s: %q is joined to the last value; have the job write it on a line of its own", in.at, mark)
-		}
-	}
-	if suspect {
-		return fmt.Errorf("%s: the last object does not end as the others do, with its source, so the file is truncated; download it again, or add an empty line if it is whole", previous.at)
-	}
-	read := l.report.Objects.Read - before.Read
-	other := l.report.Objects.OtherClasses - before.OtherClasses
-	if read == other && l.contactsRead == contactsBefore {
-		return fmt.Errorf("%s has no inetnum, inet6num, aut-num or organisation object, no route, domain or as-set, and no abuse contact, so it is not a dump that can be imported", in.at.File)
-	}
-	l.checkEnd(in, read, previous)
-	dates.addTo(l.ages)
-	l.report.Files = append(l.report.Files, File{in.at.File, "rpsl", read})
-	return nil
 }
 
 // cutLike reports whether p's source is the start of a longer one in other.
