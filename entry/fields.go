@@ -87,7 +87,7 @@ func (f Fields) Check() error {
 			return fmt.Errorf("field %q is repeated or out of order", name)
 		case len(value) > MaxFieldValue:
 			return fmt.Errorf("field %q has %d bytes, and the limit is %d", name, len(value), MaxFieldValue)
-		case !validText(value):
+		case !IsText(value):
 			return fmt.Errorf("field %q must be UTF-8 with no control character but the newline", name)
 		}
 		previous, f = name, rest
@@ -111,7 +111,8 @@ func validName(name []byte) bool {
 	return len(name) > 0 && len(name) <= MaxFieldName
 }
 
-func validText(value []byte) bool {
+// IsText reports whether value is UTF-8 with no control character but the newline, as a field's must be.
+func IsText(value []byte) bool {
 	if len(value) < 8 {
 		return validBytes(value)
 	}

@@ -11,7 +11,7 @@ func TestNoByteHidesFromTheWordwiseCheckOfText(t *testing.T) {
 			for at := 0; at < length*len(filler); at++ {
 				value := bytes.Repeat([]byte(filler), length)
 				for c := range 256 {
-					if value[at] = byte(c); validText(value) != validBytes(value) {
+					if value[at] = byte(c); IsText(value) != validBytes(value) {
 						t.Fatalf("%q is judged wrongly", value)
 					}
 				}

@@ -179,7 +179,7 @@ func readUnchecked(r *codec.Reader) Imported {
 	case ImportSet:
 		item.Name.Range = r.Range()
 		name, position, text := r.Bytes(), r.Uint(), r.Bytes()
-		if position > math.MaxUint32 || !validText(name) || !validText(text) {
+		if position > math.MaxUint32 || !IsText(name) || !IsText(text) {
 			r.Fail(fmt.Errorf("set %.40q needs a position below 2^32, and UTF-8 with no control character but the newline", name))
 		}
 		item.Set = &ImportedSet{string(name), uint32(position), string(text)}

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
+
+	"meridian.example/cadastre/entry"
 )
 
 // A charset is what the operator says that the files' bytes mean. The zero one is UTF-8.
@@ -51,7 +53,7 @@ func parseCharset(text string) (c charset, err error) {
 
 // decodeLine turns the current line into UTF-8, with a blank for each control character.
 func (l *loader) decodeLine(in *lines) error {
-	if isPlainASCII(in.text) {
+	if l.charset.decoder == nil && entry.IsText(in.text) || isPlainASCII(in.text) {
 		return nil
 	}
 	c, isUTF8 := l.charset, utf8.Valid(in.text)

@@ -80,7 +80,8 @@ type loader struct {
 	report   *Report
 	holders  map[string]*holder // by upper-case id, as RPSL ignores case
 	rows     []holding
-	objects  []object
+	arrived  objectBlocks
+	objects  []object // those that arrived, once every file is read
 	store    *fieldStore
 	orgs     []organisation
 	routing  []routingObject

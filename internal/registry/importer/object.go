@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/number"
@@ -23,6 +25,33 @@ type object struct {
 	source source
 	// These spare most passes over the objects from reading their fields.
 	hasOrg, hasLinks bool
+}
+
+// objectBlocks gathers objects without the copying of a slice that grows.
+type objectBlocks [][]object
+
+const blockSize = 1 << 10
+
+func (b *objectBlocks) add(o object) {
+	if n := len(*b); n == 0 || len((*b)[n-1]) == blockSize {
+		*b = append(*b, make([]object, 0, blockSize))
+	}
+	last := &(*b)[len(*b)-1]
+	*last = append(*last, o)
+}
+
+// join shares the work out, since most of it is the system's, which maps the pages.
+func (b objectBlocks) join() []object {
+	all, count := make([]object, len(b)*blockSize), 0
+	parallel.InParts(len(b), runtime.GOMAXPROCS(0), func(_, from, to int) {
+		for i := from; i < to; i++ {
+			copy(all[i*blockSize:], b[i])
+		}
+	})
+	for _, block := range b {
+		count += len(block)
+	}
+	return all[:count]
 }
 
 func (l *loader) fieldsOf(o *object) entry.Fields { return l.store.get(o.stored) }
@@ -210,7 +239,7 @@ func (l *loader) addImported(p *parsed) {
 	default:
 		o := object{Range: p.numbers, at: p.at, source: p.source}
 		l.setFields(&o, fields)
-		l.objects = append(l.objects, o)
+		l.arrived.add(o)
 		if r := p.numbers; r.Family == number.ASN && r.First == r.Last {
 			said := p.autNum
 			said.Range = r

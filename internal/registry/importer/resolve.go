@@ -16,6 +16,7 @@ import (
 
 // finish checks the files against each other and makes the manifest.
 func (l *loader) finish() (*Result, error) {
+	l.objects, l.arrived = l.arrived.join(), nil
 	l.checkDisjoint(l.rows)
 	chunks := newChunkList()
 	if l.report.Count(Conflict) == 0 {
@@ -170,8 +171,11 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 	counts := &l.report.Objects
 	source := strings.ToUpper(rpsl.CommonRegistry(holdings, func(h holding) string { return get(h.row, rpsl.FieldRegistry) }))
 	var open []*object // the assignments that reach the current object
+	var over []holding
 	for group := range runs(l.objects, sameRange) {
-		over := spans.Overlapping(holdings, group[0].Range)
+		if len(over) != 1 || !over[0].Contains(group[0].Range) { // most lie in the same as the one before
+			over = spans.Overlapping(holdings, group[0].Range)
+		}
 		if why := homeless(&group[0], over); why != "" {
 			for _, o := range group {
 				l.lose(LossOrphans, o.at, Orphan, "%s %s, so it cannot be imported", o.Range, why)

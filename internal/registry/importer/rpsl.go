@@ -97,12 +97,10 @@ func (p *paragraph) addLine(line []byte) bool {
 	if string(p.name(p.attrs[0])) == "aut-num" {
 		p.autNum.readLine(p.name(p.attrs[len(p.attrs)-1]), value)
 	}
-	for _, c := range value {
-		if c == '\t' {
-			c = ' '
-		}
-		p.text = append(p.text, c)
+	if bytes.IndexByte(value, '\t') >= 0 {
+		value = bytes.ReplaceAll(value, []byte("\t"), []byte(" "))
 	}
+	p.text = append(p.text, value...)
 	if len(comment) > 0 {
 		p.text = append(append(p.text, ' '), comment...)
 	}

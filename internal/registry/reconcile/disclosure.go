@@ -51,6 +51,14 @@ func (d disclosure) note(stored rules.Table, last rules.Write, edits map[string]
 	}
 }
 
+// addStored adds one that has noted no edit.
+func (d disclosure) addStored(other disclosure) {
+	maps.Copy(d.imported, other.imported)
+	for field, count := range other.stored {
+		d.stored[field] += count
+	}
+}
+
 func (d disclosure) noteNew(object entry.Fields) {
 	for field, value := range object.All() {
 		if canBeOmitted(field) {

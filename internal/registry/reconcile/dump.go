@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/importer"
@@ -29,14 +30,18 @@ type holding struct {
 	date string
 }
 
-func readDump(files *importer.Result) (d *dump, err error) {
-	d = &dump{leftOut: files.LeftOut, sets: map[string][]string{}}
-	var items []entry.Imported
-	for chunk := range files.Chunks {
-		if _, items, err = entry.AppendImport(items[:0], chunk); err != nil {
-			return nil, err
+func readDump(files *importer.Result) (*dump, error) {
+	d := &dump{leftOut: files.LeftOut, sets: map[string][]string{}, records: make([]entry.Imported, 0, files.Report.Records)}
+	parse := func(chunks [][]byte) (items []entry.Imported, err error) {
+		for _, chunk := range chunks {
+			if _, items, err = entry.AppendImport(items, chunk); err != nil {
+				break
+			}
 		}
-		d.add(items)
+		return items, err
+	}
+	if err := parallel.InOrder(files.Chunks, parse, func(items []entry.Imported) error { d.add(items); return nil }); err != nil {
+		return nil, err
 	}
 	d.dateRows()
 	return d, nil

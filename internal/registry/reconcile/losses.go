@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/importer"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/rules"
 )
@@ -62,11 +64,34 @@ func (l Losses) CheckWhole() error {
 		"Have the job that writes each dump add the last line %q once it has succeeded; or check these files, and give --accept-loss %s", l.missing, l.firstMissing, rpsl.EndMark, LossMissing)
 }
 
-func (l *Losses) countRecord(lostByClass map[string]bool) {
+// countRecord counts a record once in each class that it has a field of.
+func (l *Losses) countRecord(name entry.Name, stored rules.Table, isWanted bool, edits map[string]string) {
+	isCounted := isWanted || stored.Get(rpsl.FieldStatus) == ""
+	lostByClass := map[string]bool{}
+	for f := range stored.Rows() {
+		class, isRouting := routes.ClassOfField(name.Range.Family, string(f.Name))
+		if !isRouting && isCounted {
+			class = rpsl.Class(name.Range.Family)
+		}
+		if value, edited := edits[string(f.Name)]; class != "" && len(f.Value) > 0 {
+			lostByClass[class] = lostByClass[class] || edited && value == ""
+		}
+	}
+	l.countClasses(lostByClass)
+}
+
+func (l *Losses) countClasses(lostByClass map[string]bool) {
 	for class, lost := range lostByClass {
 		share := l.Records[class]
 		share.count(lost)
 		l.Records[class] = share
+	}
+}
+
+func (l *Losses) addRecords(other Losses) {
+	for class, more := range other.Records {
+		share := l.Records[class]
+		l.Records[class] = Share{share.Lost + more.Lost, share.Of + more.Of}
 	}
 }
 

@@ -31,20 +31,19 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 	leftOut := w.keepLeftOut(d)
 	w.writeSets(before, d.sets)
 	w.fitAliases(d)
-	wanted := make(map[entry.Name]entry.Fields, len(d.records))
-	for _, item := range d.records {
-		wanted[item.Name] = item.Fields
-	}
+	wanted := newWanted(d.records)
+	unchanged, others := w.countUnchanged(before, wanted, leftOut)
 	var unwanted []entry.Name
-	for _, family := range number.Families {
-		for name, rec := range before.Records(family.All()) {
-			if leftOut[name] {
-				continue
-			}
-			w.countLoss(name, rec, wanted, d.holdings)
-			if _, stays := wanted[name]; !stays {
-				unwanted = append(unwanted, name)
-			}
+	for _, r := range others {
+		w.countLoss(r.name, r.Record, wanted, d.holdings)
+		if !wanted.has(r.name) {
+			unwanted = append(unwanted, r.name)
+		}
+	}
+	var touched spans.Map[struct{}]
+	for _, step := range w.steps {
+		for _, r := range step.reach {
+			touched.Set(r, struct{}{})
 		}
 	}
 	wasPlanned := func(op entry.Op) bool {
@@ -52,7 +51,10 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 		return err == nil
 	}
 	var pending []entry.Op
-	for _, item := range d.records {
+	for i, item := range d.records {
+		if unchanged[i] && !touched.Exceeds(item.Name.Range, 0) {
+			continue
+		}
 		if op := w.change(item); op != nil {
 			if !describesAnObject(item.Name, before.Record(item.Name)) {
 				w.plan.ofRecords.noteNew(item.Fields)
@@ -73,8 +75,8 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 
 // countLoss leaves out the records of rows that the dump no longer has. Every allocation
 // recuts the pool's rows, and a row that is really lost counts as a holding.
-func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, wanted map[entry.Name]entry.Fields, rows []holding) {
-	want := wanted[name]
+func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, wanted wanted, rows []holding) {
+	want := wanted.fields(name)
 	for p := range rec.Pieces(name) {
 		if !p.Cell.Live() {
 			continue
@@ -99,18 +101,7 @@ func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, wanted map[e
 		if _, changes := edits[rpsl.FieldDate]; changes {
 			w.plan.age.noteUndoneRow(stored.Get(rpsl.FieldDate))
 		}
-		isCounted := want != nil || stored.Get(rpsl.FieldStatus) == ""
-		lost := map[string]bool{}
-		for f := range stored.Rows() {
-			class, isRouting := routes.ClassOfField(name.Range.Family, string(f.Name))
-			if !isRouting && isCounted {
-				class = rpsl.Class(name.Range.Family)
-			}
-			if value, edited := edits[string(f.Name)]; class != "" && len(f.Value) > 0 {
-				lost[class] = lost[class] || edited && value == ""
-			}
-		}
-		w.plan.Losses.countRecord(lost)
+		w.plan.Losses.countRecord(name, stored, want != nil, edits)
 		if len(edits) > 0 && !w.endsWithATransfer(name) && (lacksAnObject(name, stored.Map(), want.Map()) ||
 			name.Kind == entry.KindHolding && hasObject(stored.Map()) && leavesARowBare(name.Range, spans.Overlapping(rows, p.Range), wanted)) {
 			w.plan.Losses.noteMissing(name.String(), cell.Last)
@@ -126,10 +117,10 @@ func (w *recordWriter) endsWithATransfer(name entry.Name) bool {
 }
 
 // leavesARowBare reports whether one of the rows that an object described has none now, and the object has not become an assignment.
-func leavesARowBare(object number.Range, rows []holding, wanted map[entry.Name]entry.Fields) bool {
-	_, isAssignment := wanted[entry.Name{Kind: entry.KindAssignment, Range: object}]
+func leavesARowBare(object number.Range, rows []holding, wanted wanted) bool {
+	isAssignment := wanted.has(entry.Name{Kind: entry.KindAssignment, Range: object})
 	return !isAssignment && slices.ContainsFunc(rows, func(row holding) bool {
-		record := wanted[entry.Name{Kind: entry.KindHolding, Range: row.Range}].Map()
+		record := wanted.fields(entry.Name{Kind: entry.KindHolding, Range: row.Range}).Map()
 		return record[rpsl.FieldStatus] != "" && !hasObject(record)
 	})
 }

@@ -39,7 +39,7 @@ func (w *recordWriter) writeSets(before *state.State, wanted map[string][]string
 			}
 			continue
 		}
-		w.plan.Losses.countRecord(map[string]bool{"as-set": !stays})
+		w.plan.Losses.countClasses(map[string]bool{"as-set": !stays})
 		if !stays && len(spans.Overlapping(w.moved, id.Numbers())) == 0 {
 			w.plan.Losses.noteMissing("as-set "+head.Name, head.Last)
 			w.writeSet(rules.SetEnd, head.Name, nil)
