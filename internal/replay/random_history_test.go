@@ -27,6 +27,8 @@ type history struct {
 	holed   bool
 	// firstLost is lowered to the index of each entry that is lost.
 	firstLost uint64
+	// beforeRecovery, if set, is given the replay that each recovery certifies.
+	beforeRecovery func(replay.Job)
 
 	signer    *fastsign.Signer
 	spoilNext bool
@@ -213,6 +215,9 @@ func (h *history) recover() {
 	}
 	job := h.job()
 	job.Pending = h.ruling()
+	if h.beforeRecovery != nil {
+		h.beforeRecovery(job)
+	}
 	h.earlier = append(verdict.List{}, replayPlainly(h.log, job).verdicts...)
 	h.registrar = pick(h.dice, h.keys...)
 	h.open(rules.Epoch{Version: newestVersion, Context: entry.Hash{byte(len(h.epochs) + 1)}, Pool: setupOf(h.registrar), Ruling: job.Pending})
