@@ -129,19 +129,22 @@ func (l *Log) Relied() (chunks []uint64) {
 	return chunks
 }
 
-// RehashKept hashes every whole chunk that the own copy claims, and fetches again those that are
-// damaged. It returns the entries of those that no source has. relied, from Relied, must be there still.
-func (l *Log) RehashKept(ctx context.Context, relied ...uint64) (lost []stitch.Span, err error) {
+// RehashKept hashes these whole chunks of the own copy, and fetches again those that are damaged
+// or gone. It returns the entries of those that no source has.
+func (l *Log) RehashKept(ctx context.Context, chunks []uint64) (lost []stitch.Span, err error) {
 	own := keeperAmong(l.Tree.Sources())
+	if own == nil {
+		return nil, nil
+	}
 	var mu sync.Mutex
 	var damaged []uint64
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for n := uint64(0); own != nil && n < l.Tree.Chunks() && ctx.Err() == nil; n++ {
+	// Fingerprints spare most of the hashing. A chunk that is not found so may only be large.
+	for _, n := range l.notStoredIn(ctx, []*stored.Source{own.Stored()}, chunks) {
 		group.Go(func() error {
 			span := l.Tree.ChunkSpan(n)
-			_, needed := slices.BinarySearch(relied, n)
-			if root, _ := l.Tree.Node(span); (needed || own.Claims(n, root)) && !own.Holds(span, root) {
+			if root, _ := l.Tree.Node(span); ctx.Err() == nil && !own.Holds(span, root) {
 				mu.Lock()
 				defer mu.Unlock()
 				damaged = append(damaged, n)

@@ -209,7 +209,7 @@ func TestRehashingMendsTheOwnCopyOrNamesTheLoss(t *testing.T) {
 	m, own := newMirrors(t, stitch.ChunkSize+1), Sources{OwnCopy: t.TempDir()}
 	m.pass(t, m.open(t, own))
 	rehash := func() []stitch.Span {
-		lost, err := m.open(t, own).RehashKept(t.Context())
+		lost, err := m.open(t, own).RehashKept(t.Context(), []uint64{0})
 		must(t, err)
 		return lost
 	}

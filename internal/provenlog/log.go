@@ -211,3 +211,12 @@ func SpansOf(holes merkle.Holes) []stitch.Span {
 	}
 	return stitch.Join(spans)
 }
+
+// SpansOfChunks returns the entries in some chunks as the fewest spans.
+func (l *Log) SpansOfChunks(chunks []uint64) []stitch.Span {
+	var spans []stitch.Span
+	for _, n := range chunks {
+		spans = append(spans, l.Tree.ChunkSpan(n))
+	}
+	return stitch.Join(spans)
+}

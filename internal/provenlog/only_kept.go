@@ -7,81 +7,140 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logstore"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/internal/store/archive/tiles"
 )
 
-// OnlyKept lists, in order, the whole chunks that the own copy claims, and that no one source holds whole. Each source
-// that has lost part of one is noted as Failed. Nodes are probed, and read only if that leaves a doubt. Call it once the readers are done.
-func (l *Log) OnlyKept(ctx context.Context) ([]uint64, error) {
-	return (&keptSearch{log: l, atOnce: provingCores()}).run(ctx)
+// The own copy is read before any node, so it could hide that every source has lost some entries.
+// The searches here find that out, and take nobody's word. See journal/asking-about-the-own-copy.md.
+
+// Unshown lists, in order, the whole chunks that the own copy claims, and that no source has given to l's readers.
+func (l *Log) Unshown() (chunks []uint64) {
+	sources := l.Tree.Sources()
+	own := keeperAmong(sources)
+	for n := uint64(0); own != nil && n < l.Tree.Chunks(); n++ {
+		from, wasRead := l.used[n]
+		if root, whole := l.ChunkHash(n); whole && own.Claims(n, root) && (!wasRead || sources[from] == stitch.Source(own)) {
+			chunks = append(chunks, n)
+		}
+	}
+	return chunks
+}
+
+// OnlyKept lists those of some Unshown chunks that no one source holds whole. Each source that has lost part
+// of one is noted as Failed. Call it once the readers are done.
+func (l *Log) OnlyKept(ctx context.Context, chunks []uint64) ([]uint64, error) {
+	return (&keptSearch{log: l}).run(ctx, chunks)
 }
 
 // SomeOnlyKept is OnlyKept for those whom a fence waits for. It begins at a random chunk, and leaves
 // out those that it has not reached in hurriedSearch, or for which the nodes are too slow.
-func (l *Log) SomeOnlyKept(ctx context.Context) ([]uint64, error) {
-	return (&keptSearch{log: l, atOnce: provingCores(), isHurried: true}).run(ctx)
+func (l *Log) SomeOnlyKept(ctx context.Context, chunks []uint64) ([]uint64, error) {
+	return (&keptSearch{log: l, deadline: time.Now().Add(hurriedSearch)}).run(ctx, chunks)
 }
 
-// hurriedSearch is needed because the nodes take minutes to check a long log.
+// hurriedSearch is needed because the nodes take minutes to hash a long log.
 const hurriedSearch = 20 * time.Second
 
-// The slowest node is asked for a second opinion only while its probes have taken no more
-// than secondOpinionTime, and secondOpinionFactor times those of the node that it would confirm.
-const (
-	secondOpinionTime   = 5 * time.Second
-	secondOpinionFactor = 10
-)
+// NotInDirectories lists those of some chunks that no source on this machine holds whole now. That
+// costs a tenth of a node's proof, for a chunk that has a fingerprint.
+func (l *Log) NotInDirectories(ctx context.Context, chunks []uint64) []uint64 {
+	return l.notStoredIn(ctx, l.storedSourcesThat(func(src *Source) bool { return !src.Remote && !src.IsAttached() }), chunks)
+}
 
-// A keptSearch looks in the sources for the chunks of the own copy.
+func (l *Log) storedSourcesThat(wanted func(*Source) bool) (sources []*stored.Source) {
+	for _, src := range l.Tree.Sources() {
+		if src, isOpen := src.(*Source); isOpen && wanted(src) {
+			sources = append(sources, src.Stored())
+		}
+	}
+	return sources
+}
+
+// notStoredIn reads some chunks as they are stored, and lists those that no one of the sources gives. It notes nothing.
+func (l *Log) notStoredIn(ctx context.Context, sources []*stored.Source, chunks []uint64) (rest []uint64) {
+	if len(sources) == 0 {
+		return chunks
+	}
+	fetcher, isFound := stored.NewFetcher(sources, l.ChunkHash), make([]bool, len(chunks))
+	fetcher.OneByOne = true
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range min(provingCores(), len(chunks)) {
+		workers.Go(func() {
+			walker := new(segment.Walker)
+			isTrue := func(p *segment.Packed, want entry.Hash) bool { return l.Fingerprints.Prove(walker, p, want) }
+			for i := int(next.Add(1) - 1); i < len(chunks) && ctx.Err() == nil; i = int(next.Add(1) - 1) {
+				fetcher.Find(ctx, chunks[i], isTrue, func(found stored.Found) { isFound[i] = found.Source >= 0 })
+			}
+		})
+	}
+	workers.Wait()
+	for i, n := range chunks {
+		if !isFound[i] {
+			rest = append(rest, n)
+		}
+	}
+	return rest
+}
+
+// A keptSearch looks in the sources for some chunks of the own copy, a segment at a time.
 type keptSearch struct {
-	log       *Log
-	atOnce    int
-	isHurried bool
+	log *Log
+	// deadline is zero unless the search is hurried.
+	deadline time.Time
+	nodes    []*askedNode
 
-	mu sync.Mutex
-	// spent is the time that each source's probes have taken. The least goes first, so nodes share the work by their speed.
-	spent []time.Duration
+	mu    sync.Mutex
 	alone []uint64
 	// left counts the chunks that a hurried search leaves out.
 	left int
-	// unconfirmed counts those for which the only second opinion was too slow.
-	unconfirmed int
 }
 
-func (k *keptSearch) run(ctx context.Context) ([]uint64, error) {
+// callsAtOnce is as many as a node works on.
+const callsAtOnce = 2
+
+// An askedNode is a source that may be able to prove what it holds.
+type askedNode struct {
+	position int
+	view     sourceView
+	turns    chan struct{}
+	// calls counts those that are begun or waiting, and chunkTime is what a chunk took in the last. The search's lock guards both.
+	calls     int
+	chunkTime time.Duration
+}
+
+func (k *keptSearch) isHurried() bool { return !k.deadline.IsZero() }
+func (k *keptSearch) isOverdue() bool { return k.isHurried() && time.Now().After(k.deadline) }
+
+func (k *keptSearch) run(ctx context.Context, chunks []uint64) ([]uint64, error) {
 	l := k.log
-	sources, count := l.Tree.Sources(), l.Tree.Chunks()
-	own, first, began := keeperAmong(sources), rand.Uint64N(count+1), time.Now()
-	k.spent = make([]time.Duration, len(sources))
-	meter := l.Progress.Meter("asking whether the sources still hold this directory's copy", count*stitch.ChunkSize)
+	for i, src := range l.Tree.Sources() {
+		if src, isOpen := src.(*Source); isOpen && src.Remote && !src.IsAttached() {
+			view := src.view(k.isHurried(), tiles.RequestTimeout)
+			k.nodes = append(k.nodes, &askedNode{position: i, view: view, turns: make(chan struct{}, callsAtOnce), chunkTime: time.Nanosecond})
+		}
+	}
+	meter := l.Progress.Meter("asking whether the sources still hold this directory's copy", uint64(len(chunks))*stitch.ChunkSize)
 	defer meter.Stop()
 	var group errgroup.Group
-	group.SetLimit(k.atOnce)
-	for i := uint64(0); own != nil && i < count && ctx.Err() == nil; i++ {
-		n := (first + i) % count
-		meter.Set(i * stitch.ChunkSize)
-		from, wasRead := l.used[n]
-		if root, whole := l.ChunkHash(n); !whole || !own.Claims(n, root) || wasRead && sources[from] != stitch.Source(own) {
-			continue
-		}
+	group.SetLimit(min(provingCores(), 2*callsAtOnce*max(1, len(k.nodes)))) // half of them check what a node has answered
+	segments := bySegment(chunks)
+	first := rand.IntN(len(segments) + 1)
+	for _, part := range slices.Concat(segments[first:], segments[:first]) {
 		group.Go(func() error {
-			var isHeld, isKnown bool
-			if !k.isHurried || time.Since(began) < hurriedSearch {
-				isHeld, isKnown = k.seek(n)
-			}
-			k.mu.Lock()
-			defer k.mu.Unlock()
-			if !isKnown {
-				k.left++
-			} else if !isHeld {
-				k.alone = append(k.alone, n)
-			}
+			k.seek(ctx, part)
+			meter.Add(uint64(len(part)) * stitch.ChunkSize)
 			return nil
 		})
 	}
@@ -89,104 +148,152 @@ func (k *keptSearch) run(ctx context.Context) ([]uint64, error) {
 	if k.left > 0 {
 		l.Progress.Printf("there was no time to ask whether the sources still hold %d entries of this directory's copy: recover does that at its end", k.left*stitch.ChunkSize)
 	}
-	if k.unconfirmed > 0 {
-		l.Progress.Printf("only one node said that it still holds %d entries, since the other that answers is slow: audit --scan reads them", k.unconfirmed*stitch.ChunkSize)
-	}
 	slices.Sort(k.alone)
 	return k.alone, ctx.Err()
 }
 
-// seek reports whether an open source holds the nth chunk, and notes those that were read, and were different.
-func (k *keptSearch) seek(n uint64) (isHeld, isKnown bool) {
-	l, claiming := k.log, k.claiming(n)
-	isSlow := func(i int) bool { return k.source(i).slow.Load() }
-	vouching, isVouched := k.askNodes(claiming, n)
-	if isVouched {
-		return true, true
+func bySegment(chunks []uint64) (parts [][]uint64) {
+	for len(chunks) > 0 {
+		count, _ := slices.BinarySearch(chunks, (chunks[0]/segment.Chunks+1)*segment.Chunks)
+		parts, chunks = append(parts, chunks[:count]), chunks[count:]
 	}
-	others := slices.DeleteFunc(slices.Clone(claiming), func(i int) bool { return slices.Contains(vouching, i) })
-	reader := l.Tree.NewReader()
+	return parts
+}
+
+// seek looks for some chunks of one segment, in the cheapest way first.
+func (k *keptSearch) seek(ctx context.Context, chunks []uint64) {
+	l := k.log
+	if !k.isOverdue() {
+		chunks = l.NotInDirectories(ctx, chunks)
+		chunks = k.unproven(ctx, chunks, true)
+		chunks = k.unproven(ctx, chunks, false)
+	}
+	// A static server has no proofs, nor has a node of a release before 0.16.0.
+	distant := l.storedSourcesThat(func(src *Source) bool { return src.Remote || src.IsAttached() })
+	for _, n := range chunks {
+		var isHeld, isKnown bool
+		if !k.isOverdue() && ctx.Err() == nil {
+			if len(l.notStoredIn(ctx, distant, []uint64{n})) == 0 {
+				continue
+			}
+			isHeld, isKnown = k.read(n)
+		}
+		k.mu.Lock()
+		if !isKnown {
+			k.left++
+		} else if !isHeld {
+			k.alone = append(k.alone, n)
+		}
+		k.mu.Unlock()
+	}
+}
+
+// unproven lists those of some chunks in one segment for which no node gives the right proof.
+func (k *keptSearch) unproven(ctx context.Context, chunks []uint64, asStored bool) (rest []uint64) {
+	if len(k.nodes) == 0 || len(chunks) == 0 || k.isOverdue() {
+		return chunks
+	}
+	// If the own copy is damaged no proof matches, and the sources are read.
+	challenge, right := k.log.challengeFor(chunks[0]/segment.Chunks, asStored)
+	// answered is where each node's answers end.
+	answered, left := map[*askedNode]uint64{}, slices.Clone(chunks)
+	for len(left) > 0 && ctx.Err() == nil && !k.isOverdue() {
+		first, end := left[0], left[len(left)-1]+1
+		node := k.takeQuickest(func(node *askedNode) bool { return answered[node] <= first && k.log.Tree.Claims(node.position, first) })
+		if node == nil {
+			rest, left = append(rest, first), left[1:]
+			continue
+		}
+		proofs := k.ask(node, challenge, first, end)
+		if answered[node] = end; len(proofs) > 0 {
+			answered[node] = first + uint64(len(proofs))
+		}
+		left = slices.DeleteFunc(left, func(n uint64) bool {
+			return n-first < uint64(len(proofs)) && proofs[n-first] != tiles.HoldingProof{} && proofs[n-first] == right(n)
+		})
+	}
+	return append(rest, left...)
+}
+
+// challengeFor returns a new challenge about one segment, and what answers it from the own copy.
+func (l *Log) challengeFor(n uint64, asStored bool) (tiles.Challenge, func(chunk uint64) tiles.HoldingProof) {
+	own, challenge := keeperAmong(l.Tree.Sources()), tiles.NewChallenge(asStored)
+	if !asStored {
+		read := own.NewReader()
+		return challenge, func(chunk uint64) tiles.HoldingProof {
+			return challenge.OfEntries(chunk, func(first uint64, count int) [][]byte {
+				entries, _ := read(first, count)
+				return entries
+			})
+		}
+	}
+	disk := segment.NewDir(archive.LogDir(own.Name()))
+	words, _ := disk.Dictionary(n) // without it there is no proof
+	challenge.Words = len(words)
+	prove := challenge.OfStored(disk, n)
+	return challenge, func(chunk uint64) tiles.HoldingProof {
+		root, _ := l.ChunkHash(chunk)
+		return prove(chunk, root)
+	}
+}
+
+// takeQuickest returns the node that is likely to answer soonest, among those that may be asked, or nil. It counts a call to it.
+func (k *keptSearch) takeQuickest(mayAsk func(*askedNode) bool) *askedNode {
+	nodes := slices.DeleteFunc(slices.Clone(k.nodes), func(node *askedNode) bool { return !mayAsk(node) })
+	if len(nodes) == 0 {
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	wait := func(node *askedNode) time.Duration { return time.Duration(node.calls+1) * node.chunkTime }
+	quickest := slices.MinFunc(nodes, func(a, b *askedNode) int { return cmp.Compare(wait(a), wait(b)) })
+	quickest.calls++
+	return quickest
+}
+
+// ask makes the call that takeQuickest has counted. It returns no proofs if that fails.
+func (k *keptSearch) ask(node *askedNode, challenge tiles.Challenge, first, end uint64) (proofs []tiles.HoldingProof) {
+	node.turns <- struct{}{}
+	began, span := time.Now(), stitch.Span{First: first * stitch.ChunkSize, End: end * stitch.ChunkSize}
+	_ = node.view.attempt(request{"proofs", span}, func(log logstore.Source) (err error) {
+		client, isNode := log.(*tiles.Client)
+		if !isNode {
+			return errors.ErrUnsupported
+		}
+		proofs, err = client.AskHolding(challenge, first, int(end-first))
+		return err
+	})
+	<-node.turns
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	node.calls--
+	if node.chunkTime = tiles.RequestTimeout; len(proofs) > 0 {
+		node.chunkTime = 1 + time.Since(began)/time.Duration(len(proofs))
+	}
+	return proofs
+}
+
+// read reports whether an open source gives the nth chunk's entries, and notes those that give others.
+func (k *keptSearch) read(n uint64) (isHeld, isKnown bool) {
+	l, reader, wasSlow := k.log, k.log.Tree.NewReader(), false
 	read := reader.Scan
-	if k.isHurried {
+	if k.isHurried() {
 		read = reader.Check
 	}
-	for _, i := range slices.Concat(vouching, others) {
+	for i, src := range l.Tree.Sources() {
+		src, isOpen := src.(*Source)
+		if !isOpen || !l.Tree.Claims(i, n) {
+			continue
+		}
 		outcome := read(i, n)
 		if outcome == stitch.True {
 			return true, true
 		}
-		if outcome == stitch.Different {
+		if wasSlow = wasSlow || src.slow.Load(); outcome == stitch.Different {
 			l.mu.Lock()
 			l.damaged[i], isKnown = append(l.damaged[i], l.Tree.ChunkSpan(n)), true
 			l.mu.Unlock()
 		}
 	}
-	return false, isKnown || !k.isHurried || !slices.ContainsFunc(claiming, isSlow)
-}
-
-// askNodes returns some nodes that say that they hold the nth chunk, and whether to believe them. One may lie, so it
-// takes two, or one that no other denies. A hurried search takes any one's word, since a whole search follows it.
-func (k *keptSearch) askNodes(claiming []int, n uint64) (vouching []int, isVouched bool) {
-	isDenied := false
-	ask := func(i int, view sourceView) (isEnough bool) {
-		err := k.probe(i, view, n)
-		if err == nil {
-			vouching = append(vouching, i)
-		}
-		isDenied = isDenied || tiles.IsNotHeld(err)
-		return len(vouching) > 1 || len(vouching) > 0 && k.isHurried
-	}
-	// With a third node that answers, the slowest is not needed. Without one, it would set the pace, and it may be the liar.
-	isExcused := false
-	excuse := func(i int) bool {
-		excused := i == claiming[len(claiming)-1] && len(vouching) > 0 && k.drags(i, vouching[0])
-		isExcused = isExcused || excused
-		return excused
-	}
-	promptly := func(i int) bool { return !excuse(i) && ask(i, k.source(i).sourceView) }
-	patiently := func(i int) bool {
-		return k.source(i).slow.Load() && !slices.Contains(vouching, i) && !excuse(i) && ask(i, k.source(i).view(false, tiles.RequestTimeout))
-	}
-	isEnough := slices.ContainsFunc(claiming, promptly) || !k.isHurried && slices.ContainsFunc(claiming, patiently)
-	if isExcused && !isEnough && !isDenied {
-		k.mu.Lock()
-		k.unconfirmed++
-		k.mu.Unlock()
-	}
-	return vouching, isEnough || len(vouching) > 0 && !isDenied
-}
-
-// drags reports whether source i has used up its time for second opinions on the word of source first.
-func (k *keptSearch) drags(i, first int) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.spent[i] > secondOpinionTime+secondOpinionFactor*k.spent[first]
-}
-
-// claiming returns the open sources that claim the nth chunk, in the order in which to ask them.
-func (k *keptSearch) claiming(n uint64) (sources []int) {
-	for i, src := range k.log.Tree.Sources() {
-		if _, isOpen := src.(*Source); isOpen && k.log.Tree.Claims(i, n) {
-			sources = append(sources, i)
-		}
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	slices.SortStableFunc(sources, func(a, b int) int { return cmp.Compare(k.spent[a], k.spent[b]) })
-	return sources
-}
-
-func (k *keptSearch) source(i int) *Source { return k.log.Tree.Sources()[i].(*Source) }
-
-// probe asks source i, through a view, whether it holds the nth chunk. Only a node can say.
-func (k *keptSearch) probe(i int, view sourceView, n uint64) error {
-	if _, isNode := view.of.Log.(*tiles.Client); !isNode || view.of.IsAttached() {
-		return errors.ErrUnsupported
-	}
-	began := time.Now()
-	err := view.attempt(request{"probe", k.log.Tree.ChunkSpan(n)}, func(log logstore.Source) error { return log.(*tiles.Client).Probe(n) })
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.spent[i] += time.Since(began)
-	return err
+	return false, isKnown || !k.isHurried() || !wasSlow
 }

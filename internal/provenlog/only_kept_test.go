@@ -1,7 +1,7 @@
 package provenlog
 
 import (
-	"io"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -15,18 +15,42 @@ import (
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logstore"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/internal/store/archive/tiles"
 )
 
+// A keptLog is a log that an own copy holds.
+type keptLog struct {
+	*mirrors
+	own Sources
+}
+
+func newKeptLog(t *testing.T, chunks int) keptLog {
+	k := keptLog{newMirrors(t, chunks*stitch.ChunkSize), Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}}
+	k.pass(t, k.open(t, k.own))
+	return k
+}
+
+// among returns the log as the own copy and some nodes give it.
+func (k keptLog) among(t *testing.T, nodes ...slowNode) *Log {
+	var sources []stitch.Source
+	for _, node := range nodes {
+		log, err := tiles.Dial(t.Context(), "http://127.0.0.1/log", &http.Client{Transport: node})
+		must(t, err)
+		sources = append(sources, NewSource(t.Context(), &archive.Copy{Name: "http://127.0.0.1", Log: log}))
+	}
+	pool := stitch.NewPool(t.Context(), append(sources, newKeeper(k.own, nil))...)
+	return NewLog(pool.Prove(uint64(len(k.entries)), merkle.RootOf(k.entries, 0, nil), stitch.Exhaustive), nil)
+}
+
 func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
 	t.Parallel()
-	const chunks, perChunk = 4, segment.ChunkSize / segment.BlockSize
-	m, own := newMirrors(t, chunks*stitch.ChunkSize), Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}
-	m.pass(t, m.open(t, own))
-	root := merkle.RootOf(m.entries, 0, nil)
-	// On the bubble's clock, a chunk takes a far node 8 s. A farther one overruns the cap.
-	const near, far, farther = time.Millisecond, 4 * time.Second, 8 * time.Second
+	const chunks = 4 // None may be decoded in a bubble, since the decoders' channels are shared with other tests.
+	kept := newKeptLog(t, chunks)
+	// Each node has time for only one chunk in a call. On the bubble's clock, a farther one overruns the cap.
+	const near, far, farther = time.Millisecond, 8 * time.Second, 12 * time.Second
 	for name, c := range map[string]struct {
 		delays    []time.Duration
 		isHurried bool
@@ -35,97 +59,108 @@ func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
 	}{
 		"one is far":              {[]time.Duration{far, near, near}, false, 0, 1},
 		"one of two is far":       {[]time.Duration{far, near}, false, 0, 1},
-		"two of three are far":    {[]time.Duration{far, far, near}, false, chunks / 2, chunks - 1},
+		"two of three are far":    {[]time.Duration{far, far, near}, false, 0, 1},
 		"all are far":             {[]time.Duration{far}, false, chunks, chunks},
 		"far, before a fence":     {[]time.Duration{far}, true, 1, chunks - 1},
-		"past the cap":            {[]time.Duration{farther}, false, chunks, chunks + 1},
+		"past the cap":            {[]time.Duration{farther}, false, chunks, chunks},
 		"past it, before a fence": {[]time.Duration{farther}, true, 0, 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var downloads atomic.Int64
-			probes := make([]atomic.Int64, len(c.delays))
-			var sources []stitch.Source
+			asked := make([]atomic.Int64, len(c.delays))
+			var nodes []slowNode
 			for i, delay := range c.delays {
-				handler := m.archive.Handler(nil)
-				counted := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-					switch {
-					case strings.Contains(r.URL.Path, "/held/"):
-						probes[i].Add(1)
-						_, _ = io.WriteString(w, "held\n")
-					case !strings.Contains(r.URL.Path, "/entries/"):
-						handler.ServeHTTP(w, r)
-					default:
+				handler := kept.archive.Handler(nil)
+				nodes = append(nodes, slowNode{http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if strings.Contains(r.URL.Path, "/entries/") {
 						downloads.Add(1)
+					} else if strings.Contains(r.URL.Path, tiles.HoldingPath) {
+						asked[i].Add(1)
+						r.URL.RawQuery = "count=1&" + r.URL.RawQuery
 					}
-				})
-				log, err := tiles.Dial(t.Context(), "http://127.0.0.1/log", &http.Client{Transport: slowNode{counted, delay}})
-				must(t, err)
-				sources = append(sources, NewSource(t.Context(), &archive.Copy{Name: "http://127.0.0.1", Log: log}))
+					handler.ServeHTTP(w, r)
+				}), delay})
 			}
-			pool := stitch.NewPool(t.Context(), append(sources, newKeeper(own, nil))...)
-			search := keptSearch{log: NewLog(pool.Prove(chunks*stitch.ChunkSize, root, stitch.Exhaustive), nil), atOnce: 1, isHurried: c.isHurried}
+			log, search := kept.among(t, nodes...), (*Log).OnlyKept
+			if c.isHurried {
+				search = (*Log).SomeOnlyKept
+			}
 			downloads.Store(0)
-			alone, err := search.run(t.Context())
-			if asked := probes[0].Load(); err != nil || len(alone) > 0 || downloads.Load() > 0 || asked < c.least*perChunk || asked > c.most*perChunk {
-				t.Errorf("%s: %d probes of the first node, %d downloads, and chunks %v are called only kept: %v", name, asked, downloads.Load(), alone, err)
+			alone, err := search(log, t.Context(), log.Unshown())
+			if asked := asked[0].Load(); err != nil || len(alone) > 0 || downloads.Load() > 0 || asked < c.least || asked > c.most {
+				t.Errorf("%s: %d calls to the first node, %d downloads, and chunks %v are called only kept: %v", name, asked, downloads.Load(), alone, err)
 			}
 		})
 	}
 }
 
-func TestOneNodesWordDoesNotHideThatOnlyTheOwnCopyHasAChunk(t *testing.T) {
+func TestNoNodesWordHidesThatOnlyTheOwnCopyHasAChunk(t *testing.T) {
 	t.Parallel()
-	whole, lost, liar, onlyKept := nodesWithAChunk(t)
-	refusing := probedAt(http.NotFoundHandler(), liar, "/held/")
+	kept := newKeptLog(t, 1)
+	whole, lost := kept.archive.Handler(nil), http.StripPrefix("/log", tiles.Handler(entriesLost{kept.archive.Log}, nil))
+	liar := answeredAt(whole, lost, "/held/", ".p/1")
+	// This one gives the answer that was true while it had the chunk.
+	replaying := answeredAt(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.URL.RawQuery = fmt.Sprintf("nonce=%x&%s", [32]byte{}, r.URL.RawQuery)
+		whole.ServeHTTP(w, r)
+	}), liar, tiles.HoldingPath)
+	old := func(node http.Handler) http.Handler {
+		return answeredAt(http.NotFoundHandler(), node, tiles.HoldingPath)
+	}
+	// This one has another encoding of the chunk, and lets nobody download it.
+	recoded := answeredAt(http.StripPrefix("/log", tiles.Handler(struct{ logstore.Source }{kept.archive.Log}, nil)), lost, tiles.HoldingPath)
 	for name, c := range map[string]struct {
 		nodes []http.Handler
 		alone int
 	}{
-		"one lies":                          {[]http.Handler{liar, lost, lost}, 1},
-		"one has it":                        {[]http.Handler{whole, lost, lost}, 0},
-		"two that refuse the call are read": {[]http.Handler{refusing, refusing}, 1},
+		"a lone node lies":             {[]http.Handler{liar}, 1},
+		"one of three lies":            {[]http.Handler{liar, lost, lost}, 1},
+		"all lie":                      {[]http.Handler{liar, liar, replaying}, 1},
+		"liars pass for old nodes":     {[]http.Handler{old(liar), old(liar)}, 1},
+		"one has it":                   {[]http.Handler{lost, replaying, whole}, 0},
+		"one stores it otherwise":      {[]http.Handler{recoded}, 0},
+		"a node with no proofs has it": {[]http.Handler{lost, old(whole)}, 0},
 	} {
-		if alone := onlyKept(c.nodes...); len(alone) != c.alone {
-			t.Errorf("%s: chunks %v are called only kept", name, alone)
+		var nodes []slowNode
+		for _, node := range c.nodes {
+			nodes = append(nodes, slowNode{node, 0})
+		}
+		log := kept.among(t, nodes...)
+		if alone, err := log.OnlyKept(t.Context(), log.Unshown()); len(alone) != c.alone || err != nil {
+			t.Errorf("%s: chunks %v are called only kept: %v", name, alone, err)
 		}
 	}
 }
 
-func TestKnownIssueALoneNodesWordHidesThatItHasLostAChunk(t *testing.T) {
+func TestAFingerprintDoesNotVouchForADirectoryThatWasDamagedSince(t *testing.T) {
 	t.Parallel()
-	if _, _, liar, onlyKept := nodesWithAChunk(t); len(onlyKept(liar)) != 1 {
-		t.Skip("known issue: with no other node to deny it, the liar is not read")
+	m, fingerprints := newMirrors(t, stitch.ChunkSize+1), stored.NewFingerprints()
+	must(t, m.archive.Log.Seal())
+	m.nodes = nil
+	open := func() *Log {
+		log := m.open(t, Sources{Locations: []string{m.archive.Dir}})
+		log.Fingerprints = fingerprints
+		return log
+	}
+	must(t, open().ProveRest(t.Context()))
+	if root, _ := open().ChunkHash(0); !fingerprints.Has(root) || len(open().NotInDirectories(t.Context(), []uint64{0})) > 0 {
+		t.Error("a whole chunk was not found by its fingerprint")
+	}
+	logtest.Flip(t, filepath.Join(archive.LogDir(m.archive.Dir), segment.Name(0)), 0.9)
+	if len(open().NotInDirectories(t.Context(), []uint64{0})) == 0 {
+		t.Error("a damaged chunk is called whole")
 	}
 }
 
-// probedAt sends a node's probes to one handler, and its other requests to another.
-func probedAt(probes, rest http.Handler, marks ...string) http.Handler {
+// answeredAt sends the requests with any of these marks to one handler, and the rest to another.
+func answeredAt(marked, rest http.Handler, marks ...string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if slices.ContainsFunc(marks, func(mark string) bool { return strings.Contains(r.URL.Path, mark) }) {
-			probes.ServeHTTP(w, r)
+			marked.ServeHTTP(w, r)
 		} else {
 			rest.ServeHTTP(w, r)
 		}
 	})
-}
-
-// nodesWithAChunk returns three kinds of node for a chunk that the own copy has, and a search among any of them.
-func nodesWithAChunk(t *testing.T) (whole, lost, liar http.Handler, onlyKept func(...http.Handler) []uint64) {
-	m, own := newMirrors(t, stitch.ChunkSize), Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}
-	m.pass(t, m.open(t, own))
-	whole, lost = m.archive.Handler(nil), http.StripPrefix("/log", tiles.Handler(entriesLost{m.archive.Log}, nil))
-	return whole, lost, probedAt(whole, lost, "/held/", ".p/1"), func(nodes ...http.Handler) []uint64 {
-		var sources []stitch.Source
-		for _, node := range nodes {
-			log, err := tiles.Dial(t.Context(), "http://127.0.0.1/log", &http.Client{Transport: slowNode{node, 0}})
-			must(t, err)
-			sources = append(sources, NewSource(t.Context(), &archive.Copy{Name: "http://127.0.0.1", Log: log}))
-		}
-		pool := stitch.NewPool(t.Context(), append(sources, newKeeper(own, nil))...)
-		alone, err := NewLog(pool.Prove(stitch.ChunkSize, merkle.RootOf(m.entries, 0, nil), stitch.Exhaustive), nil).OnlyKept(t.Context())
-		must(t, err)
-		return alone
-	}
 }
 
 // entriesLost is a log that has only its hashes left.

@@ -30,7 +30,7 @@ func (n slowNode) RoundTrip(r *http.Request) (*http.Response, error) {
 	w := httptest.NewRecorder()
 	n.handler.ServeHTTP(w, httptest.NewRequestWithContext(r.Context(), r.Method, r.URL.String(), nil))
 	body := io.Reader(w.Body)
-	if strings.Contains(r.URL.Path, "/entries/") || strings.Contains(r.URL.Path, "/held/") {
+	if strings.Contains(r.URL.Path, "/entries/") || strings.Contains(r.URL.Path, tiles.HoldingPath) {
 		body = io.MultiReader(body, pause{r.Context(), n.delay})
 	}
 	return &http.Response{StatusCode: w.Code, Header: w.Header(), Request: r, Body: io.NopCloser(body)}, nil

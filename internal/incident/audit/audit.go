@@ -64,6 +64,8 @@ type Result struct {
 	Holes merkle.Holes
 	// Repaired lists the chunks that were pieced together from several sources.
 	Repaired []uint64
+	// OnlyKept lists those that the own copy has, and no source. Most purposes do not ask (own_copy.go).
+	OnlyKept []uint64
 	// Unruled is nil if there was no replay without the ruling.
 	Unruled *ruling.Unruled
 	// Log is what the replay read.

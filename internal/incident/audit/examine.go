@@ -192,11 +192,8 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	erased := documents.ErasedBy(tree, r.Replay.Erasures, r.Replay.Ledger.Store)
 	beside.Wait()
 	a.Search().HearRest(s, f)
-	// The own copy must not hide that every source has lost some entries.
-	if a.Purpose == ForOperator && !f.Trial && !a.Scan {
-		if _, err := read.OnlyKept(ctx); err != nil {
-			return nil, err
-		}
+	if err := a.askAboutCopy(ctx, r); err != nil {
+		return nil, err
 	}
 	r.conclude(a.Chain, read, docs, erased, found)
 	r.saved.Draft = a.Draft.Digest()

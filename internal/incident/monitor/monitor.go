@@ -287,7 +287,7 @@ func (m *monitor) outage(r *audit.Result) string {
 }
 
 // keepAuditing runs beside the follower, which must never pause. It checks the seals
-// that no run has checked, and saves progress, until ctx ends or it returns an *Alarm.
+// that no run has checked, asks daily about the own copy, and saves progress, until ctx ends or it returns an *Alarm.
 func (m *monitor) keepAuditing(ctx context.Context) error {
 	log := m.auditor.Log
 	m.auditor.Log = nil // its progress would drown the follower's lines
@@ -302,6 +302,10 @@ func (m *monitor) keepAuditing(ctx context.Context) error {
 		lastSaved = time.Now()
 		if alarm := m.alarmAfter(ctx, r, err, &partial); alarm != nil {
 			return alarm
+		}
+		if err == nil && len(r.OnlyKept) > 0 {
+			log.Printf("WARNING: no source that answers holds %s whole, so keep %s, and start a mirror afresh with a backup that has them as its --seed",
+				findings.FirstFewSpans(r.Log.SpansOfChunks(r.OnlyKept)), filepath.Join(m.auditor.Dir, workdir.CopyDir))
 		}
 		if err == nil && r.Findings.Refusal != nil && r.Findings.Refusal.Cause != findings.UndecidedIrregular {
 			err = r.Findings.Refusal

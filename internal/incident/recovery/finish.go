@@ -73,7 +73,7 @@ func (f *finishStep) conclude(ctx context.Context) error {
 		if f.outcome.Earlier = false; f.options.Opened != nil {
 			f.options.Opened(f.outcome)
 		}
-		own := &ownCopy{dir: f.dir, log: f.log, view: f.view, opened: f.opened, nodes: f.nodes}
+		own := &ownCopy{dir: f.dir, log: f.log, view: f.view, opened: f.opened, nodes: f.nodes, fingerprints: f.held.fingerprints}
 		if err := own.rehash(ctx); err != nil {
 			return err
 		}

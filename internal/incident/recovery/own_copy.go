@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/trust"
 )
 
@@ -49,6 +50,8 @@ type ownCopy struct {
 	view   *view
 	opened *opened
 	nodes  *newNodes
+	// fingerprints are those of the chunks that this process has read.
+	fingerprints *stored.Fingerprints
 }
 
 // rehash hashes those chunks, and mends them from the sources. It fails for as long as some are nowhere.
@@ -65,11 +68,21 @@ func (c *ownCopy) rehash(ctx context.Context) error {
 	if len(skipped.Chunks) > lightRehash {
 		yieldToReplicas(ctx, c.opened.record.Config.Replicas)
 	}
-	_, log, err := c.pinHead(ctx, c.searchAfterOpening(c.view.sources))
+	reachable, err := c.pinInReach(ctx)
 	if err != nil {
 		return err
 	}
-	lost, err := log.RehashKept(ctx, skipped.Chunks...)
+	// No node needs the own copy for what a directory in its reach holds.
+	chunks := slices.Concat(skipped.Chunks, reachable.log.Unshown())
+	slices.Sort(chunks)
+	if chunks = reachable.log.NotInDirectories(ctx, slices.Compact(chunks)); len(chunks) == 0 {
+		return durable.Remove(c.dir.path(copyOwed))
+	}
+	all, err := c.pinHead(ctx, c.view.sources)
+	if err != nil {
+		return err
+	}
+	lost, err := all.log.RehashKept(ctx, chunks)
 	if err != nil {
 		return fmt.Errorf("the seed is ready, but %s is not checked, so run the same command again: %w", own, err)
 	}
@@ -77,18 +90,39 @@ func (c *ownCopy) rehash(ctx context.Context) error {
 		return fmt.Errorf("epoch %d is open and its state is right, but %s are damaged in %s and are in no source, so no replica can complete its archive. "+
 			"Run the same command with a --source that has them. If there is none, recover again with new keys, and give them up", c.opened.record.Epoch, findings.FirstFewSpans(lost), own)
 	}
-	if err := c.handOnKept(ctx); err != nil {
+	if err := c.handOnKept(ctx, chunks); err != nil {
 		return err
 	}
 	return durable.Remove(c.dir.path(copyOwed))
 }
 
-func (c *ownCopy) pinHead(ctx context.Context, search *settle.Search) (*settle.Standing, *provenlog.Log, error) {
+// A pinnedLog is a head, as some sources give it.
+type pinnedLog struct {
+	search   *settle.Search
+	standing settle.Standing
+	log      *provenlog.Log
+}
+
+func (c *ownCopy) pinHead(ctx context.Context, sources provenlog.Sources) (*pinnedLog, error) {
+	search := c.searchAfterOpening(sources)
 	s, err := search.Pin(ctx, cosigners.Heard{}, &trust.Record{Head: c.opened.record.Head})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return s, provenlog.NewLog(s.Head.Tree, provenlog.Lost(search.Chain.Records(0)...)), nil
+	log := provenlog.NewLog(s.Head.Tree, provenlog.Lost(search.Chain.Records(0)...))
+	log.Fingerprints, log.Progress = c.fingerprints, c.log
+	return &pinnedLog{search, *s, log}, nil
+}
+
+// pinInReach is pinHead with the sources from which the new nodes fetch.
+func (c *ownCopy) pinInReach(ctx context.Context) (*pinnedLog, error) {
+	in, err := c.nodes.readReach()
+	if err != nil {
+		return nil, err
+	}
+	sources := c.view.sources
+	sources.Locations, sources.Attached = in, nil
+	return c.pinHead(ctx, sources)
 }
 
 // searchAfterOpening has some sources, and the seed and the nodes of a complete recovery.
@@ -106,7 +140,8 @@ func (c *ownCopy) searchAfterOpening(sources provenlog.Sources) *settle.Search {
 }
 
 // The own copy may have entries that every source has since lost, and a replica on another machine cannot read it.
-// So the seed carries those. The sources are asked briefly before the fence, and about every chunk once writes have resumed.
+// So the seed carries those. Before the fence the sources are asked briefly, about the chunks that an audit has in doubt. They
+// are asked about every chunk once writes have resumed.
 
 // onlyKeptFile lists the chunks that only the own copy had before the fence.
 const onlyKeptFile = "copy.alone"
@@ -115,18 +150,18 @@ const onlyKeptFile = "copy.alone"
 const mostCarried = 256
 
 // A keptSearch is Log.OnlyKept or Log.SomeOnlyKept.
-type keptSearch func(*provenlog.Log, context.Context) ([]uint64, error)
+type keptSearch func(*provenlog.Log, context.Context, []uint64) ([]uint64, error)
 
-// inAllSources searches again, if that finds anything, with the sources that were too slow to be among the log's.
-func (find keptSearch) inAllSources(ctx context.Context, search *settle.Search, s settle.Standing, log *provenlog.Log) ([]uint64, error) {
-	chunks, err := find(log, ctx)
-	s.Head = new(*s.Head) // the caller's stays as it is
-	if len(chunks) == 0 || err != nil || !search.AwaitSlowSources(ctx, &s) {
+// onlyKept searches for some chunks, and for any that are left also in the sources that were too slow to be among the log's.
+func (p pinnedLog) onlyKept(ctx context.Context, find keptSearch, chunks []uint64) ([]uint64, error) {
+	chunks, err := find(p.log, ctx, chunks)
+	p.standing.Head = new(*p.standing.Head) // the caller's stays as it is
+	if len(chunks) == 0 || err != nil || !p.search.AwaitSlowSources(ctx, &p.standing) {
 		return chunks, err
 	}
-	wider := log.Again()
-	wider.Tree = s.Head.Tree
-	return find(wider, ctx)
+	wider := p.log.Again()
+	wider.Tree = p.standing.Head.Tree
+	return find(wider, ctx, chunks)
 }
 
 // onlyKept returns those of the noted chunks that the own copy has of an audit's head.
@@ -138,20 +173,18 @@ func (d directory) onlyKept(result *audit.Result) []uint64 {
 	return slices.DeleteFunc(noted.Chunks, func(n uint64) bool { return n >= result.Tree().Size/stitch.ChunkSize || !result.Log.Kept(n) })
 }
 
-// handOnKept adds to the finished seed what no source in the new nodes' reach holds. A seed that was delivered cannot be amended.
-func (c *ownCopy) handOnKept(ctx context.Context) error {
-	in, err := c.nodes.readReach()
+// handOnKept adds to the finished seed those of some chunks that no source in the new nodes' reach holds. A seed that was delivered cannot be amended.
+func (c *ownCopy) handOnKept(ctx context.Context, chunks []uint64) error {
+	reachable, err := c.pinInReach(ctx) // afresh, since the own copy may have been mended
 	if err != nil {
 		return err
 	}
-	sources := c.view.sources
-	sources.Locations, sources.Attached = in, nil
-	search := c.searchAfterOpening(sources)
-	s, log, err := c.pinHead(ctx, search)
-	if err != nil {
-		return err
-	}
-	chunks, err := keptSearch((*provenlog.Log).OnlyKept).inAllSources(ctx, search, *s, log)
+	log := reachable.log
+	kept := slices.DeleteFunc(log.Unshown(), func(n uint64) bool {
+		_, isWanted := slices.BinarySearch(chunks, n)
+		return !isWanted
+	})
+	chunks, err = reachable.onlyKept(ctx, (*provenlog.Log).OnlyKept, kept)
 	if len(chunks) == 0 || err != nil {
 		return err
 	}
@@ -165,9 +198,5 @@ func (c *ownCopy) handOnKept(ctx context.Context) error {
 }
 
 func describeChunks(log *provenlog.Log, chunks []uint64) string {
-	var spans []stitch.Span
-	for _, n := range chunks {
-		spans = append(spans, log.Tree.ChunkSpan(n))
-	}
-	return findings.FirstFewSpans(stitch.Join(spans))
+	return findings.FirstFewSpans(log.SpansOfChunks(chunks))
 }

@@ -270,7 +270,8 @@ func (t *trial) copyDirectories(ctx context.Context, live *audit.Result) error {
 }
 
 func (t *trial) noteOnlyKept(ctx context.Context, log *provenlog.Log) error {
-	chunks, err := keptSearch((*provenlog.Log).SomeOnlyKept).inAllSources(ctx, t.liveAuditor().Search(), *t.held.live.Standing, log)
+	a := t.liveAuditor()
+	chunks, err := pinnedLog{a.Search(), *t.held.live.Standing, log}.onlyKept(ctx, (*provenlog.Log).SomeOnlyKept, a.ChunksInDoubt(log))
 	if len(chunks) == 0 || err != nil {
 		return err
 	}

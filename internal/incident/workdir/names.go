@@ -67,6 +67,9 @@ const BasesDir = "bases"
 // FromBaseDir has, in a folder named by the base's digest, the progress of a trustee's replay that began at a base.
 const FromBaseDir = "from-base"
 
+// AskedFile says when the sources were last asked whether they hold all of CopyDir, and which chunks they did not.
+const AskedFile = "copy.asked"
+
 // SeedDir is where a recovery leaves its seed, within its directory.
 const SeedDir = "seed"
 

@@ -21,6 +21,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/certificates"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/setaside"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -107,6 +108,7 @@ func (m *Mirror) readRoutes() (t witness.Table) {
 	held := m.archive.Handler(m.mayRead)
 	t.Add("GET /log/tile/", witness.ReadsLog, held)
 	t.Add("GET /log/tile/entries/", witness.ReadsLog, held)
+	t.Add("GET /log/"+tiles.HoldingPath, witness.ReadsLog, held) // in turns of its own, which readers of tiles do not wait for
 	t.Add("GET "+setaside.Path+"{epoch}/entries", witness.ReadsLog, held)
 	t.Add("GET "+setaside.Path+"{epoch}/index", witness.Computes, held)
 	t.Add("GET "+recipient.Path, witness.Computes, held)

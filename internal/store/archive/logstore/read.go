@@ -52,6 +52,9 @@ func (v view) Holes() merkle.Holes {
 	return slices.Clip(v.l.holes)
 }
 
+// Segments implements OnDisk.
+func (v view) Segments() *segment.Dir { return segment.NewDir(v.l.dir) }
+
 // askCopies is ask for the copies that v may use.
 func askCopies[T any](v view, tiles int, question func(Source) T) iter.Seq[T] {
 	var others Copies

@@ -28,6 +28,12 @@ type Source interface {
 	Holes() merkle.Holes
 }
 
+// An OnDisk is a Source that this machine stores.
+type OnDisk interface {
+	// Segments returns a reader of what is on the disk now. The log's own keeps dictionaries in memory, which would hide their damage.
+	Segments() *segment.Dir
+}
+
 // HashesOf implements Source.Hashes one node at a time.
 func HashesOf(t merkle.Tree, level int, first uint64, count int) ([]merkle.Hash, error) {
 	hashes := make([]merkle.Hash, count)

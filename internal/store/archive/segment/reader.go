@@ -190,6 +190,16 @@ func (d *Dir) words(f *file) ([]byte, error) {
 	return dict.words, dict.err
 }
 
+// Dictionary returns all of segment n's words. They are shared.
+func (d *Dir) Dictionary(n uint64) ([]byte, error) {
+	f, err := open(d.path, n)
+	if err != nil {
+		return nil, err
+	}
+	defer f.close()
+	return d.words(f)
+}
+
 // Roots returns the hashes that segment n claims for its chunks, and which
 // chunks it holds.
 func (d *Dir) Roots(n uint64) (roots [Chunks]merkle.Hash, held [Chunks]bool, err error) {

@@ -1,7 +1,7 @@
 // Package tiles serves and fetches a log as c2sp.org/tlog-tiles.
 //
 // Tiles are cut from the log on demand, so a partial tile of any width exists.
-// There are two additions: probes, and the resource "extent": how many entries the server
+// There are two additions: proofs of holding, and the resource "extent": how many entries the server
 // holds, which may be more than its checkpoint covers, and its holes. Inside a
 // hole, hashes are zero and entries are empty.
 package tiles
@@ -37,16 +37,19 @@ type handler struct {
 	log    logstore.Source
 	latest func() []byte
 	blocks *blockCache
+	// holdingTurns has a place taken for each call that is hashing chunks.
+	holdingTurns chan struct{}
 }
 
 // Handler serves log at /checkpoint, /tile/ and /extent. Latest returns the
 // signed checkpoint to publish, or nil if there is none.
 func Handler(log logstore.Source, latest func() []byte) http.Handler {
-	h := handler{log, latest, new(blockCache)}
+	h := handler{log, latest, new(blockCache), make(chan struct{}, holdingTurns)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /checkpoint", h.checkpoint)
 	mux.HandleFunc("GET /extent", h.extent)
 	mux.HandleFunc("GET /tile/", h.tile)
+	mux.HandleFunc("GET /"+HoldingPath+"{chunk}", h.holding)
 	mux.HandleFunc("GET /"+heldPath+"{block}", h.held)
 	mux.Handle("GET /tile/entries/", gzhttp.GzipHandler(http.HandlerFunc(h.tile)))
 	return mux
