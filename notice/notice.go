@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -19,6 +20,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -188,22 +190,28 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 		Registry: v.Chain.Name(), Epoch: v.Record.Epoch, Holder: f.Holder, Exists: roster.Exists, Handle: roster.Holder.Handle(),
 		LostKeys: lostKeys(Untold(v.Chain, v.Record.Epoch), roster), Keyless: isKeyless(roster), Undone: []Undone{}, NotProven: f.caveats(v),
 	}
+	checked, failures := make([]history.Item, len(f.Entries)), make([]error, len(f.Entries))
+	parallel.InParts(len(f.Entries), runtime.GOMAXPROCS(0), func(_, from, to int) {
+		for i := from; i < to && (i == from || failures[i-1] == nil); i++ {
+			checked[i], failures[i] = f.Entries[i].Check(v.Chain, v.Record.Epoch, v.Record.Head, history.Subject{Holder: f.Holder})
+		}
+	})
 	items := map[uint64]*history.Item{}
 	for i, logged := range f.Entries {
 		if i > 0 && logged.Index <= f.Entries[i-1].Index {
 			return nil, fmt.Errorf("entry %d is out of order", logged.Index)
 		}
-		item, err := logged.Check(v.Chain, v.Record.Epoch, v.Record.Head, history.Subject{Holder: f.Holder})
-		if err != nil {
-			return nil, err
+		item := &checked[i]
+		if failures[i] != nil {
+			return nil, failures[i]
 		}
 		if item.Verdict == nil || item.Change == nil {
 			return nil, fmt.Errorf("entry %d is not proven to be a change that was set aside", logged.Index)
 		}
-		items[item.Index] = &item
+		items[item.Index] = item
 		if slices.Contains(item.Change.Parties(), f.Holder) {
 			own := slices.ContainsFunc(item.Signers, func(key sig.PublicKey) bool { return roster.Live[key].MaySpeakFor(item.Change.Op) })
-			n.Undone = append(n.Undone, Undone{Item: item, Own: own})
+			n.Undone = append(n.Undone, Undone{Item: *item, Own: own})
 		}
 	}
 	if err := cmp.Or(n.addGivenUp(v, f), n.addRouting(v, f), n.addOverwritten(v, f), n.addWiped(v, f, roster, items)); err != nil {

@@ -10,7 +10,6 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
@@ -30,6 +29,7 @@ type Recovery struct {
 	verdicts *history.Quarantine
 	state    *state.State
 	tree     *stitch.Tree
+	proven   provenEntries
 	// homes are the directories of its audit, and seeds are where earlier recoveries' may be.
 	homes, seeds []string
 	// toldBelow is as notice.ToldBelow.
@@ -246,7 +246,7 @@ func (r *Recovery) letter(ctx context.Context, f *notice.File, p part) (_ *Lette
 	for _, index := range p.lookalikes {
 		needed[index] = true
 	}
-	f.Entries, err = readEach(ctx, r.tree, slices.Sorted(maps.Keys(needed)), r.prove)
+	f.Entries, err = readEach(ctx, r.tree, slices.Sorted(maps.Keys(needed)), r.proveVerdict)
 	if err != nil {
 		return nil, err
 	}
@@ -305,7 +305,7 @@ func (r *Recovery) proveOverwrites(ctx context.Context, f *notice.File, all []fi
 	for _, o := range all {
 		indexes = append(indexes, o.By)
 	}
-	proven, err := readEach(ctx, r.tree, indexes, r.prove)
+	proven, err := readEach(ctx, r.tree, indexes, r.proveVerdict)
 	for i, o := range all {
 		f.Overwrites = append(f.Overwrites, notice.Overwrite{Set: o.Set, By: proven[i]})
 		raiseFormat(f, notice.FormatOverwritten)
@@ -316,12 +316,4 @@ func (r *Recovery) proveOverwrites(ctx context.Context, f *notice.File, all []fi
 // raiseFormat gives f at least a format. A notice has the lowest that fits, which the most releases read.
 func raiseFormat(f *notice.File, format string) {
 	f.Format, f.GivenUp = max(f.Format, format), f.GivenUp || f.Format == notice.FormatGivenUp
-}
-
-func (r *Recovery) prove(reader *stitch.Reader, index uint64) (history.Logged, error) {
-	proof, err := merkle.ProveInclusion(r.tree, index, r.tree.Size())
-	if err != nil {
-		return history.Logged{}, fmt.Errorf("proving entry %d: %w", index, err)
-	}
-	return history.Logged{Index: index, Entry: reader.Entry(index), Proof: proof, Quarantine: r.verdicts.Around(index)}, nil
 }

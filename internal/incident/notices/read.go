@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
@@ -60,10 +63,46 @@ func (r *Recovery) eachChange(ctx context.Context, indexes []uint64, visit func(
 }
 
 func (r *Recovery) change(reader *stitch.Reader, index uint64) (*entry.Change, error) {
-	logged := reader.Entry(index)
+	var logged []byte
+	if r.proven.hasRoom() { // its letter will need the proof, which takes the same tile
+		item, _ := r.prove(reader, index) // and will report a failure
+		logged = item.Entry
+	}
+	if logged == nil {
+		logged = reader.Entry(index)
+	}
 	if logged == nil && !r.isLost(index) {
 		return nil, fmt.Errorf("no source holds entry %d any more: name a copy of the log with --source", index)
 	}
 	change, _ := entry.ParseChange(logged) // junk names no holder
 	return change, nil
+}
+
+// provenEntries keeps the first entries that were proven, since most go into two letters.
+type provenEntries struct {
+	byIndex sync.Map
+	bytes   atomic.Int64
+}
+
+const mostProvenBytes = 64 << 20
+
+func (p *provenEntries) hasRoom() bool { return p.bytes.Load() < mostProvenBytes }
+
+func (r *Recovery) prove(reader *stitch.Reader, index uint64) (item history.Logged, err error) {
+	if known, ok := r.proven.byIndex.Load(index); ok {
+		item, _ = known.(history.Logged)
+	} else if item.Entry, item.Proof, err = reader.Prove(index); err != nil {
+		return item, fmt.Errorf("proving entry %d: %w", index, err)
+	} else if r.proven.hasRoom() && item.Entry != nil {
+		r.proven.bytes.Add(int64(len(item.Entry) + len(item.Proof)*len(stitch.Hash{})))
+		r.proven.byIndex.Store(index, item)
+	}
+	return item, nil
+}
+
+// proveVerdict is prove, with what the quarantine says of the entry.
+func (r *Recovery) proveVerdict(reader *stitch.Reader, index uint64) (history.Logged, error) {
+	item, err := r.prove(reader, index)
+	item.Index, item.Quarantine = index, r.verdicts.Around(index)
+	return item, err
 }

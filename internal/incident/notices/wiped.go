@@ -118,7 +118,7 @@ func (r *Recovery) proveWipes(ctx context.Context, f *notice.File, p part) error
 		if _, told := slices.BinarySearch(p.undone, past.hidden); !told {
 			continue
 		}
-		given, err := readEach(ctx, r.tree, []uint64{past.given}, r.prove)
+		given, err := readEach(ctx, r.tree, []uint64{past.given}, r.proveVerdict)
 		if err != nil {
 			return err
 		}

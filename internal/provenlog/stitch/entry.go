@@ -25,6 +25,18 @@ func (r *Reader) Entry(index uint64) []byte {
 	return bytes.Clone(r.nearEntries[index-r.near.First])
 }
 
+// Prove returns an entry as Entry does, with its proof of inclusion. One reading of its tile serves both.
+func (r *Reader) Prove(index uint64) (logged []byte, proof []Hash, err error) {
+	t, tile := r.tree, tileOf(index)
+	if proof, err = merkle.ProveInclusion(t, index, t.size); err != nil {
+		return nil, nil, err
+	}
+	if entries := t.tiles.get(tile, func() [][]byte { return t.provenPart(tile) }); entries != nil {
+		return bytes.Clone(entries[index-tile.First]), proof, nil
+	}
+	return r.Entry(index), proof, nil
+}
+
 // tilesAtOnce is how many tiles EntriesAt reads at once. At 300 ms that is about 4 MB a second.
 const tilesAtOnce = 32
 

@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,8 +30,8 @@ const maxSize = 1 << 61
 
 func newTree(p *Pool, size uint64, root Hash) *Tree {
 	t := &Tree{pool: p, size: size, root: root, splits: map[Span]func() [2]Hash{}, readingLast: make(chan struct{}, 1)}
-	// Dating an incident looks into a score of tiles at once.
-	t.chunks.limit, t.tiles.limit = 3, 24
+	// Dating an incident looks into a score of tiles at once, and each core that proves entries into one.
+	t.chunks.limit, t.tiles.limit = 3, max(24, 2*runtime.GOMAXPROCS(0))
 	return t
 }
 
