@@ -24,6 +24,8 @@ type Bases struct {
 	RootAt func(size uint64) (checkpoint.Hash, error)
 	// Keep, if set, returns what takes the pieces of the base of that size, or nil to drop them.
 	Keep func(size uint64) bases.Keep
+	// IfPassed leaves out each base that would take another replay, or fail with ErrGap.
+	IfPassed bool
 	// Made is given each base once its pieces are kept. It is called for one at a time, and not always in order of size.
 	Made func(*bases.Base) error
 }
@@ -144,6 +146,9 @@ func (r *run) makeBasesIf(from *Result, wanted func(size uint64) bool) error {
 			if from, m.err = aside.tailTo(m.ctx, from, sizes[i]); m.err == nil {
 				m.err = m.write(m.ctx, aside, from)
 			}
+			if m.IfPassed && errors.Is(m.err, ErrGap) {
+				m.err = nil
+			}
 		}
 	})
 	return nil
@@ -213,7 +218,7 @@ func (m *baseMaker) makeRest(ctx context.Context, log Log, options Options, fini
 			return err
 		}
 	}
-	if len(m.left) == 0 {
+	if len(m.left) == 0 || m.IfPassed {
 		return m.wait()
 	}
 	from := whole.startFor(m.left[0], m.Records)

@@ -147,6 +147,9 @@ func (job job) play(ctx context.Context) (*Result, error) {
 	}
 	var result *Result
 	if onTrie {
+		if err := r.makeBasesIf(base, func(size uint64) bool { return size < r.Size || r.openedBefore(size) < len(r.Epochs) }); err != nil {
+			return nil, err
+		}
 		result, err = r.extend(ctx, base, checked)
 	} else {
 		result, err = r.inTables(ctx, base)

@@ -70,6 +70,8 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 		return nil, err
 	}
 	job, starts := a.startsOf(ctx, r, drafted)
+	comparing, stopAsking := a.beginComparing(ctx, r)
+	defer stopAsking()
 	// The scan starts meanwhile, since only the holdings need these.
 	seen := sync.OnceValue(func() []int64 { return seenBy(ctx, r.witnesses, tree) })
 	// A node that departs from the head before a base would have a trustee read the log from there.
@@ -171,6 +173,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	if earlier == nil || counted == nil || counted() == nil || counted().Size < earlier.Tree.Size {
 		options.Second = new(ruling.Allowance(a.Allowance, r.input.Size))
 	}
+	options.Bases = a.basesToCompare(comparing, earlier != nil)
 	if err := a.replay(ctx, options, r, earlier, read, docs); err != nil {
 		return nil, err
 	}
@@ -202,6 +205,9 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	}
 	r.keepHearing(hearing, earlier)
 	a.sealsOf(r).CompareLast(hearing)
+	if err := a.finishComparing(ctx, comparing, r); err != nil {
+		return nil, err
+	}
 	f.UnexceptedPages = ruling.UnexceptedPages(f.Ruling, r.Replay, certified, tree.EntriesAt)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
@@ -287,7 +293,7 @@ func (a *Auditor) replay(ctx context.Context, options replay.Options, r *Result,
 	meter := a.replayMeter(ctx, read, min(r.Findings.Resumed, options.Pending.Reach()))
 	options.Progress = meter.Set
 	r.options = options
-	r.options.KeepWaypoint, r.options.Scanned, r.options.Second = nil, nil, nil // they are for this replay alone
+	r.options.KeepWaypoint, r.options.Scanned, r.options.Second, r.options.Bases = nil, nil, nil, nil // they are for this replay alone
 	r.Replay, err = replay.Replay(ctx, r.input, options)
 	meter.Stop()
 	if errors.Is(err, replay.ErrFilled) {

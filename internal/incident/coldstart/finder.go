@@ -49,8 +49,11 @@ func (f *Finder) Learn(chain *trust.Chain, isNewest bool) {
 }
 
 // Look is told where an audit works and what it reads, and adds the vouches that the folders there have. It comes after Learn, and before all else.
+// If dir is "" nothing is kept, and no piece can be fetched.
 func (f *Finder) Look(dir string, sources provenlog.Sources) {
-	f.own, f.others, f.sources = basestore.Folder(filepath.Join(dir, workdir.BasesDir)), slices.Clone(f.Folders), sources
+	if f.others, f.sources = slices.Clone(f.Folders), sources; dir != "" {
+		f.own = basestore.Folder(filepath.Join(dir, workdir.BasesDir))
+	}
 	for _, location := range sources.Locations {
 		if !archive.IsURL(location) {
 			f.others = append(f.others, basestore.Folder(filepath.Join(location, workdir.BasesDir)))
@@ -62,7 +65,9 @@ func (f *Finder) Look(dir string, sources provenlog.Sources) {
 	}
 }
 
-func (f *Finder) folders() []basestore.Folder { return append([]basestore.Folder{f.own}, f.others...) }
+func (f *Finder) folders() []basestore.Folder {
+	return slices.DeleteFunc(append([]basestore.Folder{f.own}, f.others...), func(folder basestore.Folder) bool { return folder == "" })
+}
 
 // Add takes more vouches, from anywhere.
 func (f *Finder) Add(vouches []*trust.Vouch) {
@@ -85,7 +90,14 @@ func (f *Finder) Ask(ctx context.Context, log *progress.Log) {
 	if f.word.Newest == (trust.Newest{}) {
 		log.Printf("WARNING: no vouch of epoch %d counts, since no quorum of witnesses has shown that it is the newest", f.word.Chain.Current().Number)
 	}
-	_ = f.own.AddVouches(f.word.Vouches...) // The next command would only have to ask again.
+	f.Keep()
+}
+
+// Keep stores the vouches that are known.
+func (f *Finder) Keep() {
+	if f.own != "" {
+		_ = f.own.AddVouches(f.word.Vouches...) // The next command would only have to ask again.
+	}
 }
 
 // nodes returns the URLs that may serve bases.
@@ -120,8 +132,8 @@ func (f *Finder) Describe(ctx context.Context, id trust.BaseID) (*bases.Base, er
 	}
 	failure := errors.New("there is no mirror to ask")
 	for a := range fetch.InTurn(ctx, &f.turns, time.Second, f.nodes(), ask) {
-		if a.err == nil {
-			_ = f.own.PutBase(a.base) // as in Ask
+		if a.err == nil && f.own != "" {
+			_ = f.own.PutBase(a.base) // as in Keep
 		}
 		// The digest was compared first, so no mirror can make up another version.
 		if a.err == nil || errors.Is(a.err, bases.ErrVersion) {

@@ -23,6 +23,8 @@ const (
 	AlarmUnsealed  = "unsealed"
 	AlarmFork      = "fork"
 	AlarmWithheld  = "withheld"
+	// AlarmFalseBase is about the trustees and not the log. Its Index is the base's size.
+	AlarmFalseBase = "false-base"
 )
 
 // An Alarm says that the witnessed log is not what honest replicas would write.
@@ -111,6 +113,9 @@ func (*Found) ExitCode() int { return FoundStatus }
 func (f *Findings) Found(chain *trust.Chain) error {
 	if alarm := f.alarmAmong(LatestRecoverySize(chain), math.MaxUint64); alarm != nil {
 		return &Found{alarm.Reason}
+	}
+	if len(f.Bases.False) > 0 {
+		return &Found{f.Bases.False[0].String()}
 	}
 	if f.Unsealed {
 		return &Found{unsealedReason(f.Head.Size)}

@@ -141,6 +141,8 @@ type Summary struct {
 	Replayed bool `json:"replayed"`
 	// Base, in a trustee's findings, is the one from which the replay began. Its signers' word stands for the entries before it.
 	Base *trust.SignedBase `json:"base,omitempty"`
+	// Bases, in anybody else's, says which vouched bases are true.
+	Bases Bases `json:"bases,omitzero"`
 	// Resumed is how many entries an earlier run had already checked, or else the size of Base.
 	Resumed uint64 `json:"resumed"`
 	// ResumedRead is when the oldest of those were last read from a source. It is zero if this run read them all again.

@@ -174,6 +174,7 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 		}
 		fmt.Fprintf(w, "Ruling:      %s, stolen from entry %d, signed %d of those\n", theft.Key, theft.From, signed)
 	}
+	f.Bases.write(w)
 	f.writeStolen(w)
 	f.writeIrregular(w)
 	const shown = 5

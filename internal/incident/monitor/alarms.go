@@ -108,7 +108,7 @@ func (m *monitor) standing() standingAlarms {
 			continue
 		}
 		s.count++
-		if a.Kind == findings.AlarmFork || a.Kind == findings.AlarmWithheld || a.Kind == findings.AlarmUnsealed {
+		if a.Kind == findings.AlarmFork || a.Kind == findings.AlarmWithheld || a.Kind == findings.AlarmUnsealed || a.Kind == findings.AlarmFalseBase {
 			continue
 		}
 		s.first = min(s.first, a.Index)
@@ -165,7 +165,7 @@ func (s standingAlarms) newFalseSeal(r *audit.Result, dealtWith uint64) *finding
 	return findings.WrongSealAlarm(r.Replay.Size - 1)
 }
 
-// unlessRaised returns a fork or a withholding as an error, unless it is nil or that very one was raised before.
+// unlessRaised returns a fork, a withholding or a false base as an error, unless it is nil or that very one was raised before.
 func (m *monitor) unlessRaised(alarm *findings.Alarm) error {
 	if alarm == nil {
 		return nil

@@ -26,6 +26,11 @@ func (m *monitor) alarmAfter(ctx context.Context, r *audit.Result, err error, pa
 		if alarm := m.firstNewAlarm(ctx, r); alarm != nil {
 			return alarm
 		}
+		for _, base := range r.Findings.Bases.False {
+			if alarm := m.unlessRaised(base.Alarm()); alarm != nil {
+				return alarm
+			}
+		}
 	}
 	index, reason := wentWithout(r, err)
 	if reason == "" {

@@ -64,6 +64,8 @@ func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificat
 	if dir != "" {
 		options.Prior = priorIn(&saved.Waypoints{Dir: dir, Registry: v.Chain.ID(), Tree: tree, Log: log}, provenlog.Lost(records...))
 	}
+	compared := compareBases(ctx, v.Chain, tree, sources, log)
+	options.Bases = compared.OnTheWay()
 	result, err := replay.Replay(ctx, input, options)
 	if err != nil {
 		return 0, err
@@ -71,25 +73,35 @@ func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificat
 	if missing := provenlog.SpansOf(read.NewHoles()); len(missing) > 0 {
 		return 0, copies.OrUnread(fmt.Errorf("these copies lack %s: add another with --log", missing[0]))
 	}
+	// A false base comes first, since it is how honest trustees could have signed wrong roots.
+	options.Fallback, options.From, options.Progress = options.From, result, nil
+	if err := errors.Join(refuseFalseBases(ctx, compared, copies, input, options), checkRoots(v, result, input)); err != nil {
+		return 0, err
+	}
+	return result.Changes, nil
+}
+
+func checkRoots(v *certificate.Verified, result *replay.Result, input replay.Log) error {
+	record, certified := v.Record, input.Certified
 	if root := result.Ledger.Root(); root != record.QuarantineRoot {
 		if certified != nil && v.Quarantined < certified.Len() {
-			return 0, fmt.Errorf("the certificate is WRONG: it releases changes that the recovery before it quarantined. That one has %d verdicts, and this one only %d",
+			return fmt.Errorf("the certificate is WRONG: it releases changes that the recovery before it quarantined. That one has %d verdicts, and this one only %d",
 				certified.Len(), v.Quarantined)
 		}
-		return 0, fmt.Errorf("the certificate is WRONG: the log gives %d verdicts with root %s, and it has %d with root %s",
+		return fmt.Errorf("the certificate is WRONG: the log gives %d verdicts with root %s, and it has %d with root %s",
 			result.Ledger.Len(), root, v.Quarantined, record.QuarantineRoot)
 	}
 	wrong, err := CheckVerdictIndex(result.Ledger, v.Chain, record, input.Scratch)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if wrong != "" {
-		return 0, fmt.Errorf("the certificate is WRONG: %s", wrong)
+		return fmt.Errorf("the certificate is WRONG: %s", wrong)
 	}
 	if root := result.State.Root(); root != record.StateRoot {
-		return 0, fmt.Errorf("the certificate is WRONG: the log gives state root %x, and it has %s", root, record.StateRoot)
+		return fmt.Errorf("the certificate is WRONG: the log gives state root %x, and it has %s", root, record.StateRoot)
 	}
-	return result.Changes, nil
+	return nil
 }
 
 // priorIn lets a replay start from the progress or a waypoint in an audit's directory. A certificate

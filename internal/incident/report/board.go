@@ -178,7 +178,7 @@ func (b *board) addTimeline(c explain.Case) {
 	}
 	slices.SortStableFunc(b.Timeline, func(x, y event) int { return cmp.Compare(x.index, y.index) })
 	for _, alarm := range c.Alarms {
-		if b.First != nil && alarm.Index >= b.First.Index && !alarm.Time.IsZero() {
+		if b.First != nil && alarm.Kind != findings.AlarmFalseBase && alarm.Index >= b.First.Index && !alarm.Time.IsZero() {
 			add(0, dating.Period{After: alarm.Time, Before: alarm.Time}, "The monitor raised its alarm.")
 			break
 		}

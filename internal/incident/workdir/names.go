@@ -64,6 +64,9 @@ const CopyDir = "copy"
 // BasesDir is a basestore.Folder: in an audit's directory, with what a trustee has fetched or made, and in a mirror's.
 const BasesDir = "bases"
 
+// ComparedBasesFile has the bases that replays in this directory gave, from the first entry.
+const ComparedBasesFile = "compared-bases.json"
+
 // FromBaseDir has, in a folder named by the base's digest, the progress of a trustee's replay that began at a base.
 const FromBaseDir = "from-base"
 

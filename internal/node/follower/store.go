@@ -128,7 +128,7 @@ func (d *store) storedAlarm(chain *trust.Chain) (first *findings.Alarm) {
 	}
 	for _, a := range all {
 		// A monitor in the same directory raises these more widely. The replay finds a follower's irregular changes again.
-		if !a.DealtWith && a.Kind != findings.AlarmIrregular && a.Kind != findings.AlarmWithheld {
+		if !a.DealtWith && a.Kind != findings.AlarmIrregular && a.Kind != findings.AlarmWithheld && a.Kind != findings.AlarmFalseBase {
 			first = earlier(first, &a)
 		}
 	}

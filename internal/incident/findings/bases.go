@@ -1,0 +1,53 @@
+package findings
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/trust"
+)
+
+// Bases says how the vouched bases compare with a replay from the first entry.
+type Bases struct {
+	True  int         `json:"true"`
+	False []FalseBase `json:"false,omitempty"`
+	// Uncompared counts the rest, which a later audit may compare.
+	Uncompared int `json:"uncompared"`
+}
+
+// A FalseBase is one that a quorum of trustees signed, and that the log does not give.
+type FalseBase struct {
+	trust.SignedBase
+	// Want is the digest that the log gives at that size.
+	Want trust.Hash `json:"want"`
+	Why  string     `json:"why"`
+}
+
+func (b FalseBase) String() string {
+	return fmt.Sprintf("the base %s at entry %d, which %s signed in epoch %d, is FALSE: %s", b.Digest, b.Size, strings.Join(b.Signers, ", "), b.Epoch, b.Why)
+}
+
+// WayOn is what the operator is to do about it.
+func (b FalseBase) WayOn() string {
+	return fmt.Sprintf("Treat those keys as stolen. Until a record leaves the base out, as `cadastre upkeep --drop-base %s` or a recovery in this directory does, trustees must check with --from-start", b.Digest)
+}
+
+// Alarm is the monitor's for it.
+func (b FalseBase) Alarm() *Alarm { return NewAlarm(AlarmFalseBase, b.Size, b.String()) }
+
+// IsFalse reports whether a base is among the false ones.
+func (b Bases) IsFalse(id trust.BaseID) bool {
+	return slices.ContainsFunc(b.False, func(f FalseBase) bool { return f.BaseID == id })
+}
+
+func (b Bases) write(w io.Writer) {
+	if b.True+len(b.False)+b.Uncompared == 0 {
+		return
+	}
+	fmt.Fprintf(w, "Bases:       of those that trustees vouched for, %d are true to the log, %d are false, and %d were not compared\n", b.True, len(b.False), b.Uncompared)
+	for _, f := range b.False {
+		fmt.Fprintf(w, "FALSE BASE:  %s. %s\n", f, f.WayOn())
+	}
+}
