@@ -1,4 +1,4 @@
-// Package trustee has the commands by which a trustee reads, checks and signs a statement.
+// Package trustee has the commands by which a trustee reads, checks and signs a statement, and vouches for bases.
 package trustee
 
 import (
@@ -7,5 +7,5 @@ import (
 
 // Commands builds the top-level commands of this package.
 func Commands() []*cobra.Command {
-	return []*cobra.Command{trusteeGroup()}
+	return []*cobra.Command{trusteeGroup(), basesCommand()}
 }

@@ -23,7 +23,7 @@ import (
 
 func trusteeGroup() *cobra.Command {
 	cmd := command.Group("trustee", "Read, check and sign the trustees' statements",
-		trusteeShowCommand(), trusteeCheckCommand(), trusteeSignCommand(), trusteeMergeCommand(), trusteeFenceCommand())
+		trusteeShowCommand(), trusteeCheckCommand(), trusteeSignCommand(), trusteeMergeCommand(), trusteeFenceCommand(), trusteeVouchCommand())
 	for _, sub := range cmd.Commands() {
 		sub.Flags().String("trust", "", "the registry's trust `file` (a founding record needs none)")
 	}

@@ -69,7 +69,7 @@ func (m Mirrors) Vouches(ctx context.Context) ([]*trust.Vouch, error) {
 	return basekeep.Keepable(m.Chain, slices.Concat(slices.Collect(maps.Values(replies))...)), err
 }
 
-// Send gives vouches to the mirrors, and fails unless a quorum takes them.
+// Send gives vouches to the mirrors, and fails unless a quorum takes them. With none, it shows whether they would.
 func (m Mirrors) Send(ctx context.Context, vouches []*trust.Vouch) error {
 	_, err := ask(ctx, m, func(ctx context.Context, r basestore.Remote) (struct{}, error) {
 		err := r.AddVouches(ctx, vouches...)

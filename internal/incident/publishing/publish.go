@@ -12,51 +12,51 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// An Outcome is what the mirrors have after Publish.
-type Outcome struct {
-	// Vouches are all the good ones that are known.
+// Needs are the vouched bases that too few mirrors have whole.
+type Needs struct {
+	// Vouches are all the good ones that the mirrors have.
 	Vouches []*trust.Vouch
-	// Uploaded are the bases that were sent, and Wanted the vouched ones that neither enough mirrors nor the folders have whole.
-	Uploaded, Wanted []trust.BaseID
+	// Wanted are in order of size.
+	Wanted []trust.BaseID
 }
 
-// Publish sends the good ones among some vouches, and then each vouched base that the mirrors
-// want and one of the folders has, the newest first. The outcome is nil if the vouches did not arrive.
-func (m Mirrors) Publish(ctx context.Context, vouches []*trust.Vouch, folders []basestore.Folder, log *progress.Log) (*Outcome, error) {
-	theirs, err := m.Vouches(ctx)
-	if err != nil {
-		return nil, err
+// Needs asks the mirrors what they want.
+func (m Mirrors) Needs(ctx context.Context) (n Needs, err error) {
+	if n.Vouches, err = m.Vouches(ctx); err != nil {
+		return n, err
 	}
-	// Each mirror gets the others' too, since it takes no piece until it has a quorum's signatures itself.
-	o := &Outcome{Vouches: basekeep.Keepable(m.Chain, slices.Concat(vouches, theirs))}
-	if err := m.Send(ctx, o.Vouches); err != nil {
-		return nil, err
+	vouched := basekeep.Vouched(m.Chain, n.Vouches)
+	if len(vouched) == 0 {
+		return n, nil
 	}
-	// Two colleagues who publish at once must not each miss the signature that makes the quorum.
-	theirs, _ = m.Vouches(ctx)
-	o.Vouches = basekeep.Keepable(m.Chain, slices.Concat(o.Vouches, theirs))
-	vouched := basekeep.Vouched(m.Chain, o.Vouches)
 	supplies, err := m.Supplies(ctx, vouched)
-	if err != nil {
-		return o, err
+	if err == nil {
+		n.Wanted = slices.DeleteFunc(vouched, func(id trust.BaseID) bool { return !supplies[id].Wanted })
 	}
-	for _, id := range slices.Backward(vouched) {
-		if !supplies[id].Wanted {
-			continue
-		}
+	return n, err
+}
+
+// Meet uploads each wanted base that one of the folders has whole, the newest first. It returns those that arrived, and those still wanted.
+func (m Mirrors) Meet(ctx context.Context, n Needs, log *progress.Log, folders ...basestore.Folder) (sent, left []trust.BaseID, failures error) {
+	for _, id := range slices.Backward(n.Wanted) {
 		from, b := holderOf(folders, id)
 		if b == nil {
-			o.Wanted = append(o.Wanted, id)
+			left = append(left, id)
 			continue
 		}
-		log.Printf("sending the base at %d to the mirrors: %d pieces", id.Size, len(b.Pieces))
-		if failed := m.Upload(ctx, from, b); failed != nil {
-			o.Wanted, err = append(o.Wanted, id), errors.Join(err, failed)
+		log.Printf("sending the base at entry %d to the mirrors: %d pieces", id.Size, len(b.Pieces))
+		// A mirror takes no piece until it has a quorum's signatures itself, and it may have been down for one.
+		err := m.Send(ctx, slices.DeleteFunc(slices.Clone(n.Vouches), func(v *trust.Vouch) bool { return v.Base != id }))
+		if err == nil {
+			err = m.upload(ctx, from, b)
+		}
+		if err != nil {
+			left, failures = append(left, id), errors.Join(failures, err)
 		} else {
-			o.Uploaded = append(o.Uploaded, id)
+			sent = append(sent, id)
 		}
 	}
-	return o, err
+	return sent, left, failures
 }
 
 // holderOf returns the first folder that has all of a base.

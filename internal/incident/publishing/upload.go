@@ -53,8 +53,8 @@ type upload struct {
 	awaited map[bases.Piece]time.Time
 }
 
-// Upload sends a vouched base from a folder, until a quorum of mirrors has it whole or has thinned it out.
-func (m Mirrors) Upload(ctx context.Context, from basestore.Folder, b *bases.Base) error {
+// upload sends a vouched base from a folder, until a quorum of mirrors has it whole or has thinned it out.
+func (m Mirrors) upload(ctx context.Context, from basestore.Folder, b *bases.Base) error {
 	u := &upload{base: b, read: from.Packed, awaited: map[bases.Piece]time.Time{}}
 	if _, err := ask(ctx, m, func(ctx context.Context, r basestore.Remote) (struct{}, error) { return struct{}{}, u.fill(ctx, r) }); err != nil {
 		return fmt.Errorf("asking the mirrors to take the base at %d: %w", b.Tree.Size, err)

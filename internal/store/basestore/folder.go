@@ -239,12 +239,20 @@ func (f Folder) Lacks(b *bases.Base) (lacking []bases.Piece) {
 
 // KeepOnly deletes the description and pieces of every other base.
 func (f Folder) KeepOnly(kept []*bases.Base) error {
-	descriptions, pieces := map[string]bool{}, map[string]bool{}
+	names := map[string]bool{}
 	for _, b := range kept {
-		descriptions[b.ID().Digest.String()] = true
+		names[b.ID().Digest.String()] = true
+	}
+	return errors.Join(f.removeAllBut(descriptionsDir, names), f.KeepOnlyPieces(kept))
+}
+
+// KeepOnlyPieces is KeepOnly, but leaves the descriptions, which are small.
+func (f Folder) KeepOnlyPieces(kept []*bases.Base) error {
+	names := map[string]bool{}
+	for _, b := range kept {
 		for _, p := range b.Pieces {
-			pieces[p.Hash.String()] = true
+			names[p.Hash.String()] = true
 		}
 	}
-	return errors.Join(f.removeAllBut(descriptionsDir, descriptions), f.removeAllBut(piecesDir, pieces))
+	return f.removeAllBut(piecesDir, names)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -101,12 +100,13 @@ func (r Remote) Vouches(ctx context.Context) ([]*trust.Vouch, error) {
 // AddVouches sends vouches. It succeeds if the mirror has stored the good ones, as far as each key's room allows.
 func (r Remote) AddVouches(ctx context.Context, vouches ...*trust.Vouch) error {
 	const vouchBytes = 512 // with one signature, at most
-	for some := range slices.Chunk(Apart(vouches), MaxSentVouchBytes/vouchBytes) {
-		if err := r.send(ctx, http.MethodPost, VouchesPath, trust.MarshalVouches(some)); err != nil {
+	for rest := Apart(vouches); ; {
+		n := min(len(rest), MaxSentVouchBytes/vouchBytes)
+		err := r.send(ctx, http.MethodPost, VouchesPath, trust.MarshalVouches(rest[:n]))
+		if rest = rest[n:]; err != nil || len(rest) == 0 {
 			return err
 		}
 	}
-	return nil
 }
 
 // Base returns a description.

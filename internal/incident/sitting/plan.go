@@ -1,0 +1,75 @@
+package sitting
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/bases"
+	"meridian.example/cadastre/internal/node/mirror/basekeep"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// mostHeld is how many bases' pieces a sitting keeps: 9 GB at 4 million records. Only a first sitting makes more.
+const mostHeld = 16
+
+// sizesToCompute returns, in order, the sizes up to head at which a sitting makes a base if its replay passes them.
+//
+// Of each trustee it takes one proposal, the largest size that they have signed, so a hostile one can add only one
+// base to the work. A vouched base is passed only if it cannot be started from, and making it mends that.
+func sizesToCompute(chain *trust.Chain, known []*trust.Vouch, head uint64) []uint64 {
+	sizes, proposals := []uint64{head}, map[sig.PublicKey]uint64{}
+	for size := uint64(bases.Stride); size < head; size += bases.Stride {
+		sizes = append(sizes, size)
+	}
+	for _, v := range chain.GoodVouches(known) {
+		for _, s := range v.Signatures {
+			if v.Base.Size <= head {
+				proposals[s.Key] = max(proposals[s.Key], v.Base.Size)
+			}
+		}
+	}
+	for _, size := range proposals {
+		sizes = append(sizes, size)
+	}
+	if vouched := slices.DeleteFunc(basekeep.Vouched(chain, known), func(id trust.BaseID) bool { return id.Size > head }); len(vouched) > 0 {
+		sizes = append(sizes, vouched[len(vouched)-1].Size)
+	}
+	slices.Sort(sizes)
+	return slices.Compact(sizes)
+}
+
+// sizesToHold returns the newest of the sizes whose pieces mirrors would keep. The monitor sends them the others.
+func sizesToHold(sizes []uint64, oldUpTo uint64) []uint64 {
+	kept := basekeep.Thin(sizes, oldUpTo)
+	return kept[max(0, len(kept)-mostHeld):]
+}
+
+// A Dispute is some trustees' vouch for another base than this machine computed for that size.
+type Dispute struct {
+	trust.BaseID
+	Signers []string `json:"signers"`
+	// Computed is this machine's digest.
+	Computed trust.Hash `json:"computed"`
+}
+
+func (d Dispute) String() string {
+	return fmt.Sprintf("%s signed the base %.16s at entry %d, where this machine computed %.16s", strings.Join(d.Signers, " and "), d.Digest, d.Size, d.Computed)
+}
+
+// Disputes returns those among known, given the vouches that this machine computed.
+func Disputes(chain *trust.Chain, mine, known []*trust.Vouch) (found []Dispute) {
+	for _, theirs := range chain.GoodVouches(known) {
+		i := slices.IndexFunc(mine, func(v *trust.Vouch) bool { return v.Base.Size == theirs.Base.Size })
+		if i < 0 || mine[i].Base == theirs.Base {
+			continue
+		}
+		d := Dispute{BaseID: theirs.Base, Computed: mine[i].Base.Digest}
+		for _, t := range chain.Current().Config.Signers(theirs) {
+			d.Signers = append(d.Signers, t.Name)
+		}
+		found = append(found, d)
+	}
+	return found
+}
