@@ -78,7 +78,8 @@ that a quorum of trustees vouched for and the ruling does not reach, or else fro
 Writes are stopped while trustees check, so start it early, with --wait. It then audits the log,
 follows it, and checks RECORD as soon as that file appears. In a --dir that has audited, it reads only new entries.
 
-With --key it goes on to sign a record that is right. The exit status is 4 for one that is wrong.`,
+With --key it goes on to sign a record that is right, and afterwards vouches for the base at its head.
+The exit status is 4 for one that is wrong.`,
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
 	a := &f.auditor
@@ -162,10 +163,16 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) (err error) {
 			return fmt.Errorf("nothing was checked, since %s had not appeared: %w", path, err)
 		}
 	}
+	newest := a.Chain
 	review, d, err := f.decide(cmd, path)
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if err == nil {
+			f.vouchForHead(cmd, newest, d.Audit, review.Statement.(*trust.Record), kept)
+		}
+	}()
 	if !kept {
 		return f.answer(cmd, path, review, newRecordCheck(review, d, ""))
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/audit"
@@ -22,7 +21,7 @@ import (
 // Writes are stopped until the record's epoch opens, and a script may wait for the check to exit before it
 // passes the signature on. So a long upload waits for the opening, and only a person's check waits long.
 const (
-	shortUpload              = 4 * bases.MaxPieceBytes
+	shortUpload              = 6 // pieces
 	scriptWaits, personWaits = 10 * time.Second, time.Hour
 )
 
@@ -30,6 +29,9 @@ const (
 // written. newest is the chain before it was cut for the check. A failure costs only a later check's time.
 func (f *checkFlags) vouchForHead(cmd *cobra.Command, newest *trust.Chain, r *audit.Result, record *trust.Record, dirIsKept bool) {
 	a, ctx := &f.auditor, cmd.Context()
+	if newest.Epoch(record.Epoch-1) == nil { // It learned of that epoch only with the record.
+		newest = a.Chain
+	}
 	if newest.Current().Number > record.Epoch || f.signing.key == "" && !dirIsKept {
 		return
 	}
@@ -76,7 +78,7 @@ func (f *checkFlags) signHead(cmd *cobra.Command, newest *trust.Chain, r *audit.
 	if err != nil {
 		return err
 	}
-	if b.Bytes() > shortUpload {
+	if len(b.Pieces) > shortUpload {
 		if err := f.awaitOpening(ctx, record); err != nil {
 			return err
 		}

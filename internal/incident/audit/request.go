@@ -61,6 +61,8 @@ type Request struct {
 	Bases *coldstart.Finder
 	// Passes are sizes that the replay must pass on its way, if they lie after its base. No progress is used that has reached one.
 	Passes []uint64
+	// Taker, if set, is given the base at each of those.
+	Taker BaseTaker
 
 	// FencedHere is the epoch that the recovery in Dir has fenced, or 0. See cosigners.LearnAfterFence.
 	FencedHere uint64

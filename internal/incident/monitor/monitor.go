@@ -287,15 +287,17 @@ func (m *monitor) outage(r *audit.Result) string {
 }
 
 // keepAuditing runs beside the follower, which must never pause. It checks the seals
-// that no run has checked, asks daily about the own copy, and saves progress, until ctx ends or it returns an *Alarm.
+// that no run has checked, asks daily about the own copy, saves progress, and supplies the
+// mirrors with bases, until ctx ends or it returns an *Alarm.
 func (m *monitor) keepAuditing(ctx context.Context) error {
 	log := m.auditor.Log
 	m.auditor.Log = nil // its progress would drown the follower's lines
 	m.auditor.Purpose = audit.ForOldSeals
 	var partial partialAudits
+	supplier := newSupplier(&m.auditor, log)
 	for lastSaved := time.Now(); sleep.For(ctx, followEvery); {
 		behind := m.sealsBehind.Swap(false)
-		if !behind && partial == 0 && time.Since(lastSaved) < saveEvery {
+		if !supplier.isWanted(ctx) && !behind && partial == 0 && time.Since(lastSaved) < saveEvery {
 			continue
 		}
 		r, err := m.auditor.Run(ctx)
@@ -321,6 +323,7 @@ func (m *monitor) keepAuditing(ctx context.Context) error {
 			r.Findings.Seals.LogTooCostly(log)
 			log.Printf("seals are checked up to entry %d: %s", r.Findings.Seals.Checked.Size, m.standing().verdict())
 		}
+		supplier.supply(ctx, r)
 	}
 	return ctx.Err()
 }

@@ -23,7 +23,9 @@ import (
 const ComputedFile = "unsigned-vouches"
 
 // FolderIn returns the folder of bases in an audit's directory.
-func FolderIn(dir string) basestore.Folder { return basestore.Folder(filepath.Join(dir, workdir.BasesDir)) }
+func FolderIn(dir string) basestore.Folder {
+	return basestore.Folder(filepath.Join(dir, workdir.BasesDir))
+}
 
 // A desk is the audit.BaseTaker of a trustee's directory.
 type desk struct {
