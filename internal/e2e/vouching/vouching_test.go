@@ -1,0 +1,283 @@
+package vouching
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/sitting"
+	"meridian.example/cadastre/internal/registry/found"
+	"meridian.example/cadastre/internal/store/basestore"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+func TestMain(m *testing.M) { site.Main(m) }
+
+// A board is a registry whose log grows before each sitting.
+type board struct {
+	*site.Site
+	holders int
+}
+
+// A reply has the keys of a sitting, a check and a list of bases.
+type reply struct {
+	Size     uint64
+	Base     *trust.SignedBase
+	Bases    []row
+	Uploaded []trust.BaseID
+	Wanted   []trust.BaseID
+	Unsigned string
+	Alarm    *findings.Alarm
+	Disputes []sitting.Dispute
+}
+
+type row struct {
+	trust.KnownBase
+	Mirrors []string
+	Wanted  bool
+}
+
+func newBoard(t *testing.T) *board {
+	t.Parallel()
+	b := &board{Site: site.FoundSmall(t)}
+	b.grow()
+	return b
+}
+
+func (b *board) grow() {
+	b.holders++
+	b.Enrol(b.Client(), fmt.Sprint("HOLDER-", b.holders))
+}
+
+func (b *board) run(status int, args ...string) (r reply) {
+	b.Helper()
+	b.Check(json.Unmarshal(b.JSON(status, append(args, "--trust", b.Trust)...).All, &r))
+	return r
+}
+
+func (b *board) refuses(words string, args ...string) {
+	b.Helper()
+	if said, status := b.Text(append(args, "--trust", b.Trust)...); status != 1 || !strings.Contains(said, words) {
+		b.Errorf("%v: status %d, and not 1 and %q:\n%s", args, status, words, said)
+	}
+}
+
+// sit has a trustee sit, in an empty directory unless the flags give one.
+func (b *board) sit(status, trustee int, flags ...string) reply {
+	b.Helper()
+	return b.run(status, append([]string{"trustee", "vouch", "--yes", "--key", b.Keys.Trustees[trustee], "--dir", b.TempDir()}, flags...)...)
+}
+
+func (b *board) vouched() []row {
+	b.Helper()
+	return slices.DeleteFunc(b.run(0, "bases").Bases, func(r row) bool { return !r.Vouched })
+}
+
+// newestIs requires the newest vouched base to have this size and these signers, and a quorum of mirrors to have it.
+func (b *board) newestIs(size uint64, trustees ...int) trust.BaseID {
+	b.Helper()
+	var names []string
+	for _, i := range trustees {
+		key := site.Must(sig.ReadKeyFile(b.Keys.Trustees[i])).Public()
+		at := slices.IndexFunc(b.Founding.Current().Config.Trustees, func(t trust.Trustee) bool { return t.Key == key })
+		names = append(names, b.Founding.Current().Config.Trustees[max(at, 0)].Name)
+	}
+	slices.Sort(names)
+	all := b.vouched()
+	if n := len(all) - 1; n < 0 || all[n].Size != size || all[n].Wanted || len(all[n].Mirrors) < 2 || !slices.Equal(slices.Sorted(slices.Values(all[n].Signers)), names) {
+		b.Fatalf("want the base at %d by %v, with its pieces, and the vouched are %+v", size, names, all)
+	}
+	return all[len(all)-1].BaseID
+}
+
+func (b *board) startsAt(r reply, size uint64) {
+	b.Helper()
+	if r.Base == nil && size > 0 || r.Base != nil && r.Base.Size != size {
+		b.Fatalf("it started from %+v, and not at %d", r.Base, size)
+	}
+}
+
+func TestThreeSittingsInTurnGiveABaseThatLaterOnesStartFrom(t *testing.T) {
+	b := newBoard(t)
+	b.refuses("is not a trustee's", "trustee", "vouch", "--yes", "--key", b.Keys.Operator, "--dir", t.TempDir())
+	own := t.TempDir()
+	b.refuses("the answer was not yes", "trustee", "vouch", "--key", b.Keys.Trustees[0], "--dir", own)
+	if listed := b.run(0, "bases").Bases; listed == nil || len(listed) > 0 {
+		t.Fatalf("before any signature, the bases are %v", listed)
+	}
+	first := b.sit(0, 0, "--dir", own)
+	b.grow()
+	second := b.sit(0, 1)
+	b.grow()
+	if len(b.vouched()) > 0 || len(second.Bases) != 2 {
+		t.Fatalf("after two sittings: %+v", second.Bases)
+	}
+	b.Check(b.Stop(b.Mirrors[2]))
+	third := b.sit(0, 2)
+	if id := b.newestIs(first.Size, 0, 1, 2); !slices.Equal(third.Uploaded, []trust.BaseID{id}) {
+		t.Errorf("the third uploaded %v", third.Uploaded)
+	}
+	b.startsAt(third, 0)
+
+	// The first sits again where it sat before, and the fourth where an audit has run, whose progress it must not take.
+	b.grow()
+	b.sit(0, 0, "--dir", own)
+	b.newestIs(second.Size, 0, 1, 2)
+	audited := t.TempDir()
+	b.run(0, "audit", "--dir", audited)
+	fourth := b.sit(0, 3, "--dir", audited)
+	b.startsAt(fourth, second.Size)
+	b.newestIs(third.Size, 0, 2, 3)
+	b.startsAt(b.sit(0, 4, "--from-start"), 0)
+
+	// Nothing has been logged since the newest base.
+	b.newestIs(fourth.Size, 0, 3, 4)
+	if idle := b.sit(0, 1); len(idle.Bases) > 0 {
+		t.Errorf("a trustee signs %+v, which it did not compute", idle.Bases)
+	}
+}
+
+func TestVouchesTravelInAFolderAndFromAnOfflineKey(t *testing.T) {
+	b, folder, online := newBoard(t), filepath.Join(t.TempDir(), "stick"), t.TempDir()
+	first := b.sit(0, 0, "--out", folder)
+	b.grow()
+	b.sit(0, 1, "--out", folder)
+	if listed := b.run(0, "bases").Bases; len(listed) > 0 {
+		t.Fatalf("--out has published %v", listed)
+	}
+	b.run(0, "bases", "publish", folder)
+	unsigned := b.run(0, "trustee", "vouch", "--dir", online).Unsigned
+	sign := []string{"bases", "sign", "--key", b.Keys.Trustees[2], "--out", folder}
+	b.refuses("the answer was not mine", append(sign, unsigned)...)
+	b.refuses("is signed already", append(sign, "--yes", site.Must(filepath.Glob(folder + "/vouches/*"))[0])...)
+	b.run(0, append(sign, "--yes", unsigned)...)
+	if published := b.run(0, "bases", "publish", folder); len(published.Wanted) != 1 || !b.vouched()[0].Wanted {
+		t.Fatalf("with no pieces at hand: %+v", published)
+	}
+	b.refuses("has no vouch", "bases", "publish", t.TempDir())
+	b.run(0, "bases", "publish", "--dir", online)
+	b.newestIs(first.Size, 0, 1, 2)
+}
+
+func TestTheMonitorSendsABaseThatItHasLongPassed(t *testing.T) {
+	b, folder := newBoard(t), t.TempDir()
+	var size uint64
+	for trustee := range 3 {
+		size = b.sit(0, trustee, "--out", folder).Size
+	}
+	b.grow()
+	dir := t.TempDir()
+	b.run(0, "audit", "--dir", dir)
+	b.run(0, "bases", "publish", folder)
+	monitor := b.Command("audit", "--follow", "--trust", b.Trust, "--dir", dir)
+	says := bufio.NewReader(site.Must(monitor.StderrPipe()))
+	b.Check(monitor.Start())
+	defer func() { _, _ = monitor.Process.Kill(), monitor.Wait() }()
+	for said := ""; !strings.Contains(said, "the mirrors now have the base"); {
+		line, err := says.ReadString('\n')
+		if said += line; err != nil || strings.Contains(line, "vouched") {
+			t.Fatalf("the monitor says:\n%s", said)
+		}
+	}
+	b.newestIs(size, 0, 1, 2)
+	b.startsAt(b.sit(0, 3), size)
+}
+
+func TestASittingRaisesTheAlarmAtAColleaguesFalseBase(t *testing.T) {
+	b, folder := newBoard(t), t.TempDir()
+	honest := b.sit(0, 0).Bases[0].BaseID
+	lie := b.Founding.Vouch(b.Founding.Current().Record, trust.BaseID{Size: honest.Size, Digest: trust.Hash{1}})
+	for _, key := range b.Keys.Trustees[3:] {
+		lie.Sign(site.Must(sig.ReadKeyFile(key)))
+	}
+	b.Check(basestore.Folder(folder).AddVouches(lie))
+	b.run(0, "bases", "publish", folder)
+	b.grow()
+	for _, trustee := range []int{1, 2} {
+		if got := b.sit(findings.FoundStatus, trustee).Disputes; len(got) != 1 || got[0].BaseID != lie.Base || got[0].Computed != honest.Digest || len(got[0].Signers) != 2 {
+			t.Fatalf("the disputes are %+v", got)
+		}
+	}
+	if b.newestIs(honest.Size, 0, 1, 2) != honest || len(b.vouched()) != 1 {
+		t.Errorf("the vouched are %+v", b.vouched())
+	}
+}
+
+func TestAForgeryIsNotLaunderedAndTheRecoveryVouchesForItsHead(t *testing.T) {
+	b := newBoard(t)
+	b.StopReplicas()
+	var forged uint64
+	b.Forge(b.Disk, true, func(in *intruder.Intruder) {
+		forged = in.Size()
+		in.Append(in.Change(&entry.AddNumbers{Range: site.Block("198.51.100.0/24")}, sig.GenerateKey()))
+	})
+	var size uint64
+	for trustee := range 4 { // The last starts from the base, so only the carry can tell it.
+		r := b.sit(findings.FoundStatus, trustee)
+		if size = r.Size; r.Alarm == nil || r.Alarm.Index != forged || (r.Base != nil) != (trustee == 3) {
+			t.Fatalf("sitting %d starts from %v, with the alarm %+v", trustee, r.Base, r.Alarm)
+		}
+	}
+	b.newestIs(size, 0, 1, 2)
+	head := b.Forge(b.Disk, true, func(in *intruder.Intruder) {
+		in.Append(in.Change(&entry.AddNumbers{Range: site.Block("192.0.2.0/24")}, sig.GenerateKey()))
+	}).Size
+
+	recovery := []string{"recover", "--dir", b.AuditDir, "--log-key", b.NewLogKey, "--pool-key", b.NewPoolKey}
+	b.run(3, recovery...)
+	for _, key := range b.Keys.Trustees[:3] {
+		b.run(0, "trustee", "sign", filepath.Join(b.AuditDir, "fence"), "--key", key, "--yes")
+	}
+	b.run(3, recovery...)
+	record, offline, stick := filepath.Join(b.AuditDir, "record"), t.TempDir(), t.TempDir()
+	for _, key := range b.Keys.Trustees[:2] {
+		b.startsAt(b.run(0, "trustee", "check", record, "--key", key, "--yes"), size)
+	}
+	b.run(0, "trustee", "check", record, "--dir", offline)
+	b.run(0, "trustee", "sign", record, "--key", b.Keys.Trustees[2], "--yes")
+	b.run(0, "bases", "sign", filepath.Join(offline, sitting.ComputedFile), "--key", b.Keys.Trustees[2], "--out", stick, "--yes")
+	b.run(0, recovery...)
+	b.Serve()
+	if slices.ContainsFunc(b.vouched(), func(r row) bool { return r.Size == head }) {
+		t.Fatal("a signature on the record counts as a vouch")
+	}
+	b.run(0, "bases", "publish", stick, "--dir", offline)
+	b.newestIs(head, 0, 1, 2)
+	b.startsAt(b.sit(0, 3), head)
+}
+
+func TestANewTrusteeSitsFromItsPredecessorsBase(t *testing.T) {
+	b := newBoard(t)
+	var size uint64
+	for trustee := range 3 {
+		size = b.sit(0, trustee).Size
+	}
+	public := func(file string) string { return site.Must(sig.ReadKeyFile(file)).Public().String() }
+	retired, roster := b.Keys.Trustees[0], filepath.Join(t.TempDir(), "roster")
+	successor, _, err := b.NewKey("successor")
+	b.Check(err)
+	b.Check(os.WriteFile(roster, []byte(strings.Replace(found.PresentRoster(b.Founding), public(retired), public(successor), 1)), 0o644))
+	replica := b.Replicas[0]
+	b.run(0, "operator", "upkeep", "--dir", t.TempDir(), "--roster", roster, "--key", b.Keys.Operator, "--replica", public(replica.Key)+"@"+replica.Peer,
+		"--trustee-key", retired, "--trustee-key", b.Keys.Trustees[1], "--trustee-key", b.Keys.Trustees[2])
+	b.grow()
+	b.refuses("is not a trustee's in epoch 2", "trustee", "vouch", "--yes", "--key", retired, "--dir", t.TempDir())
+	b.Keys.Trustees[0] = successor
+	newcomer := b.sit(0, 0)
+	b.startsAt(newcomer, size)
+	b.sit(0, 3)
+	b.sit(0, 4)
+	if newest := b.vouched(); newest[len(newest)-1].Size != newcomer.Size || newest[len(newest)-1].Epoch != 2 {
+		t.Errorf("the vouched are %+v", newest)
+	}
+}
