@@ -73,6 +73,9 @@ type story struct {
 	evidence      entry.Document
 	evidenceIndex uint64
 
+	// base is the size that the trustees vouched for.
+	base uint64
+
 	forgedContact uint64
 	planted       verdict.List
 	unwitnessed   []entry.ID
@@ -105,6 +108,7 @@ func Run(ctx context.Context, o Options) (_ *Result, err error) {
 	}{
 		{"A registry is founded", s.found},
 		{"Its members go about their business", s.work},
+		{"The trustees sit, as they do every few months", s.sit},
 		{"An intruder has the log key, the registrar's key and root on every replica", s.intrude},
 		{"Nobody notices, and business goes on", s.carryOn},
 		{"The trustees recover the registry", s.recover},

@@ -122,9 +122,12 @@ func TestMembersOperatorsAndTrusteesSignThroughAnAgent(t *testing.T) {
 	p.run(1, "cannot stand in", site.Program, "mirror", "--trust", s.Trust, "--dir", "mirror", "--key", operator, "--listen", "127.0.0.1:0")
 
 	s.StopReplicas()
+	sit := []string{"trustee", "vouch", "--trust", s.Trust, "--dir", "sitting", "--yes", "--key"}
+	p.run(1, "no vouch was kept", site.Program, append(sit, p.add(s.Trustees()[0], "-c"))...)
 	for i, trustee := range s.Trustees() {
 		s.Keys.Trustees[i] = p.add(trustee)
 	}
+	p.run(0, "needs 2 more", site.Program, append(sit, s.Keys.Trustees[0])...)
 	p.run(0, "", site.Program, s.RecoverArgs("--source", s.Disk)...)
 	site.Must(os.Stat(strings.TrimSuffix(s.Keys.Trustees[0], ".pub") + ".ledger"))
 	s.Verify(0)

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/sitting"
+	"meridian.example/cadastre/internal/node/mirror"
 	"meridian.example/cadastre/internal/registry/found"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/sig"
@@ -54,9 +55,37 @@ func newBoard(t *testing.T) *board {
 	return b
 }
 
+// grow returns once a mirror can show that the new entries are saved.
 func (b *board) grow() {
 	b.holders++
-	b.Enrol(b.Client(), fmt.Sprint("HOLDER-", b.holders))
+	c := b.Client()
+	b.Enrol(c, fmt.Sprint("HOLDER-", b.holders))
+	size := site.Must(c.Head(b.Context())).Number.Size
+	for mirror.AwaitSaved(b.Context(), b.Mirrors[0].URL, size) != nil {
+		b.Check(b.Context().Err())
+	}
+}
+
+// forge saves a change that a stranger signed, and returns its index and the log's size. The replicas must be stopped.
+func (b *board) forge(block string) (index, size uint64) {
+	in := site.Must(intruder.Break(b.Disk, b.Founding, b.LogKey))
+	defer func() { b.Check(in.Close()) }()
+	index = in.Size()
+	site.Must(in.Log(&entry.AddNumbers{Range: site.Block(block)}, site.Keys{sig.GenerateKey()}))
+	saved := b.Save(in).Signed
+	for _, m := range b.Mirrors {
+		site.Post(m.URL+"/add-cosigned", saved.Marshal())
+	}
+	return index, saved.Size
+}
+
+// sitInTurn has three trustees sit, and returns the first one's head. An idle log grows too, by its seals.
+func (b *board) sitInTurn(flags ...string) uint64 {
+	b.Helper()
+	first := b.sit(0, 0, flags...)
+	b.sit(0, 1, flags...)
+	b.sit(0, 2, flags...)
+	return first.Size
 }
 
 func (b *board) run(status int, args ...string) (r reply) {
@@ -122,15 +151,17 @@ func TestThreeSittingsInTurnGiveABaseThatLaterOnesStartFrom(t *testing.T) {
 	if len(b.vouched()) > 0 || len(second.Bases) != 2 {
 		t.Fatalf("after two sittings: %+v", second.Bases)
 	}
-	b.Check(b.Stop(b.Mirrors[2]))
+	b.Check(b.Stop(b.Mirrors[2])) // A quorum will do.
 	third := b.sit(0, 2)
 	if id := b.newestIs(first.Size, 0, 1, 2); !slices.Equal(third.Uploaded, []trust.BaseID{id}) {
 		t.Errorf("the third uploaded %v", third.Uploaded)
 	}
 	b.startsAt(third, 0)
+	b.Check(b.Start(t.Context(), b.Mirrors[2]))
 
 	// The first sits again where it sat before, and the fourth where an audit has run, whose progress it must not take.
 	b.grow()
+	b.StopReplicas()
 	b.sit(0, 0, "--dir", own)
 	b.newestIs(second.Size, 0, 1, 2)
 	audited := t.TempDir()
@@ -171,10 +202,7 @@ func TestVouchesTravelInAFolderAndFromAnOfflineKey(t *testing.T) {
 
 func TestTheMonitorSendsABaseThatItHasLongPassed(t *testing.T) {
 	b, folder := newBoard(t), t.TempDir()
-	var size uint64
-	for trustee := range 3 {
-		size = b.sit(0, trustee, "--out", folder).Size
-	}
+	size := b.sitInTurn("--out", folder)
 	b.grow()
 	dir := t.TempDir()
 	b.run(0, "audit", "--dir", dir)
@@ -216,22 +244,15 @@ func TestASittingRaisesTheAlarmAtAColleaguesFalseBase(t *testing.T) {
 func TestAForgeryIsNotLaunderedAndTheRecoveryVouchesForItsHead(t *testing.T) {
 	b := newBoard(t)
 	b.StopReplicas()
-	var forged uint64
-	b.Forge(b.Disk, true, func(in *intruder.Intruder) {
-		forged = in.Size()
-		in.Append(in.Change(&entry.AddNumbers{Range: site.Block("198.51.100.0/24")}, sig.GenerateKey()))
-	})
-	var size uint64
+	forged, size := b.forge("198.51.100.0/24")
 	for trustee := range 4 { // The last starts from the base, so only the carry can tell it.
 		r := b.sit(findings.FoundStatus, trustee)
-		if size = r.Size; r.Alarm == nil || r.Alarm.Index != forged || (r.Base != nil) != (trustee == 3) {
+		if r.Alarm == nil || r.Alarm.Index != forged || (r.Base != nil) != (trustee == 3) {
 			t.Fatalf("sitting %d starts from %v, with the alarm %+v", trustee, r.Base, r.Alarm)
 		}
 	}
 	b.newestIs(size, 0, 1, 2)
-	head := b.Forge(b.Disk, true, func(in *intruder.Intruder) {
-		in.Append(in.Change(&entry.AddNumbers{Range: site.Block("192.0.2.0/24")}, sig.GenerateKey()))
-	}).Size
+	_, head := b.forge("192.0.2.0/24")
 
 	recovery := []string{"recover", "--dir", b.AuditDir, "--log-key", b.NewLogKey, "--pool-key", b.NewPoolKey}
 	b.run(3, recovery...)
@@ -258,10 +279,7 @@ func TestAForgeryIsNotLaunderedAndTheRecoveryVouchesForItsHead(t *testing.T) {
 
 func TestANewTrusteeSitsFromItsPredecessorsBase(t *testing.T) {
 	b := newBoard(t)
-	var size uint64
-	for trustee := range 3 {
-		size = b.sit(0, trustee).Size
-	}
+	size := b.sitInTurn()
 	public := func(file string) string { return site.Must(sig.ReadKeyFile(file)).Public().String() }
 	retired, roster := b.Keys.Trustees[0], filepath.Join(t.TempDir(), "roster")
 	successor, _, err := b.NewKey("successor")

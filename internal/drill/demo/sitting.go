@@ -1,0 +1,49 @@
+package demo
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"meridian.example/cadastre/trust"
+)
+
+func (s *story) sit() error {
+	c := s.cluster
+	s.say("%d trustees each run cadastre trustee vouch, alone and from an empty directory. No write stops. The last sees:", len(s.trustees))
+	var said string
+	for i, key := range c.Keys.Trustees[:len(s.trustees)] {
+		var err error
+		if said, err = s.cadastre(nil, "trustee", "vouch", "--trust", c.Trust, "--key", key, "--dir", s.path(fmt.Sprint("sitting-", i+1)), "--yes"); err != nil {
+			return err
+		}
+	}
+	s.quote(said)
+	var listed struct{ Bases []trust.KnownBase }
+	if _, err := s.cadastre(&listed, "bases", "--trust", c.Trust); err != nil {
+		return err
+	}
+	for _, b := range listed.Bases {
+		if b.Vouched {
+			s.base = b.Size
+		}
+	}
+	if s.base == 0 {
+		return errors.New("the sittings have left no vouched base")
+	}
+	return nil
+}
+
+// checkFromBase has a trustee who has kept nothing recompute the recovery's record.
+func (s *story) checkFromBase() error {
+	var check struct{ Base *trust.SignedBase }
+	if _, err := s.cadastre(&check, "trustee", "check", filepath.Join(s.recoveryDir(), "record"), "--trust", s.cluster.Trust); err != nil {
+		return err
+	}
+	if check.Base == nil || check.Base.Size != s.base {
+		return fmt.Errorf("the check started from %v, and not from the base at entry %d", check.Base, s.base)
+	}
+	s.say("A trustee with an empty laptop gets the same roots, reading the log only from entry %d, for which %s vouched.", s.base, strings.Join(check.Base.Signers, ", "))
+	return nil
+}
