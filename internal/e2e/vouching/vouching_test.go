@@ -60,7 +60,7 @@ func (b *board) grow() {
 	b.holders++
 	c := b.Client()
 	b.Enrol(c, fmt.Sprint("HOLDER-", b.holders))
-	size := site.Must(c.Head(b.Context())).Number.Size
+	size := c.Head().Number.Size
 	for mirror.AwaitSaved(b.Context(), b.Mirrors[0].URL, size) != nil {
 		b.Check(b.Context().Err())
 	}
@@ -74,7 +74,7 @@ func (b *board) forge(block string) (index, size uint64) {
 	site.Must(in.Log(&entry.AddNumbers{Range: site.Block(block)}, site.Keys{sig.GenerateKey()}))
 	saved := b.Save(in).Signed
 	for _, m := range b.Mirrors {
-		site.Post(m.URL+"/add-cosigned", saved.Marshal())
+		site.Post(m.URL+"/add-cosigned", saved.Bytes())
 	}
 	return index, saved.Size
 }
