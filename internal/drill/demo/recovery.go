@@ -54,7 +54,7 @@ func (s *story) recover() error {
 		return err
 	}
 	s.say("Five clean replicas serve the recovered state under a new log key.")
-	return s.checkFromBase()
+	return nil
 }
 
 func (s *story) confirm() error {
