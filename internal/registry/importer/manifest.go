@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/registry/fields"
 )
 
@@ -57,29 +58,33 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 	}
 	first := entry.Hash(head[len(manifestVersion):])
 	report := &Report{Manifest: first, Findings: []Finding{}, Lost: []Loss{}}
-	chunks := newChunkList()
-	var public fields.Disclosure
-	for want := first; !want.IsZero(); {
-		var size uint16
-		if binary.Read(in, binary.BigEndian, &size) != nil {
-			return nil, damaged
-		}
-		chunk := make([]byte, size)
-		if _, err := io.ReadFull(in, chunk); err != nil || entry.ImportHash(chunk) != want {
-			return nil, damaged
-		}
-		next, items, err := entry.ParseImport(chunk)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		for _, item := range slices.DeleteFunc(items, IsOldDatabase) {
-			report.countItem(item)
-			for name, value := range item.Fields.All() {
-				public.Add(subjectOf(item), name, value)
+	chunks, want := newChunkList(), first
+	linked := func(yield func([]byte) bool) {
+		for !want.IsZero() {
+			var size uint16
+			if binary.Read(in, binary.BigEndian, &size) != nil {
+				return
+			}
+			chunk := make([]byte, size)
+			if _, err := io.ReadFull(in, chunk); err != nil || len(chunk) <= len(want) || entry.ImportHash(chunk) != want {
+				return
+			}
+			want = entry.Hash(chunk[1:])
+			if chunks.add(chunk); !yield(chunk) {
+				return
 			}
 		}
-		want = next
-		chunks.add(chunk)
+	}
+	var public fields.Disclosure
+	if err := parallel.InOrder(linked, surveyChunks, func(s chunkSurvey) error {
+		public.Merge(s.public)
+		report.Holders, report.Holdings, report.Records = report.Holders+s.Holders, report.Holdings+s.Holdings, report.Records+s.Records
+		return nil
+	}); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if !want.IsZero() {
+		return nil, damaged
 	}
 	if _, err := in.ReadByte(); err == nil {
 		return nil, damaged
@@ -90,4 +95,26 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 		return nil, inTemporaryFile(err)
 	}
 	return &Result{First: first, Chunks: chunks.all, Report: report}, nil
+}
+
+// A chunkSurvey counts the items of some chunks, and their fields.
+type chunkSurvey struct {
+	Report
+	public fields.Disclosure
+}
+
+func surveyChunks(chunks [][]byte) (s chunkSurvey, err error) {
+	var items []entry.Imported
+	for _, chunk := range chunks {
+		if _, items, err = entry.AppendImport(items[:0], chunk); err != nil {
+			return s, err
+		}
+		for _, item := range slices.DeleteFunc(items, IsOldDatabase) {
+			s.countItem(item)
+			for name, value := range item.Fields.All() {
+				s.public.Add(subjectOf(item), name, value)
+			}
+		}
+	}
+	return s, nil
 }
