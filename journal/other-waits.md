@@ -1,0 +1,31 @@
+# The waits outside a recovery: `import`, `reconcile` and `notices`
+
+## The problem
+
+At a million records, on 8 cores, 0.14.0 took 12 s for `import`, 19 s for a `reconcile` with nothing to do, and 8 s for `notices`. The first two used about one core. The aim was 0.4 of each.
+
+The input is `populate --records 1000000 --holders 5988`, exported as a dump of 265 MB, and the recovery of `generate --changes 10000000 --records 1000000 --holders 6000 --attack stolen-keys`. Shares are of `perf record -e cpu-clock`.
+
+## What each change gained
+
+| Change | The serial share that it removed |
+|---|---|
+| `import`: a record is rebuilt without its personal lines only if some field could lose one. A field that `--publish` names used to cause that for every record. | 16% |
+| An object's status is read only if its organisation is paired with a holder | 8% |
+| Paragraphs are parsed on all cores, 32 MB at a time, and added in order | 15% |
+| Assignments are read back and examined on all cores | 14% |
+| Objects are gathered in blocks, and not in a slice that grows | 7%, of which the joining took back 4 until it ran on all cores: its time was page faults |
+| `reconcile`: the records that the dump has as they are, are compared on all cores | 2.3 s of 5 after the import |
+| Such a record is looked up again only if a step reaches its numbers | 0.9 s |
+| `notices`: a tile is read once for an entry and its proof, and both are kept for the second letter. Each was read three times, and proven twice. | 3 s of processor time in 10.5 |
+| A notice's entries are checked on all cores, which also serves `verify` | 1.4 s of 2.0 |
+
+Manifests, reports, plans and notices are the same bytes as before: on LACNIC's files of 2021 under three sets of flags, on a copy of its dump with 1,850 objects changed or deleted, and on 23 ways of saving a small dump.
+
+## What stands in the way
+
+- **`import`** still cuts lines into paragraphs on one core (2.0 s of a loaded 4.6), and checks each item again as it encodes it (0.7 s). Cutting a file at blank lines would need each part's line numbers and the state of its end marks.
+- **`reconcile`** is that import, and then a map of a million names. The floor of 1 s would need it to remember the last dump's hash. It remembers nothing between runs, which is what makes an interrupted one safe.
+- **`notices`** spends a third of its processor time loading the whole state, to prove a few holders.
+- **Founding** now surveys its manifest on all cores (1.7 s of 5.9 before), but puts the records into the trie on one (2.8 s). It happens once in a registry's life, and uses the plain rules on purpose: every audit then compares the fast replay with them.
+- **A follower's first start** still downloads the log before it checks it.
