@@ -271,7 +271,7 @@ func (a *Auditor) replay(ctx context.Context, options replay.Options, r *Result,
 	r.input.Stored = read.Stored()
 	r.input.NewReader = read.NewReader
 	options.Documents = docs.Chunk
-	options.Building, options.Bases = a.Building, a.basesOnTheWay(r)
+	options.Building, options.Bases = a.Building, cmp.Or(a.basesOnTheWay(r), options.Bases)
 	if earlier != nil {
 		options.From, r.Findings.Resumed = cmp.Or(earlier.Undecided, earlier.Replay), earlier.Tree.Size
 		// After a recovery the draft is gone because it was made final, and the sources are new.
