@@ -105,7 +105,8 @@ func (p *pipeline) sendSpans(ctx context.Context, q *chunkQueue, cutter *spanCut
 		large := q.hasLarge()
 		s := cutter.next(large)
 		if p.Stored != nil && !large {
-			p.Stored.Expect(ctx, s.first/ChunkSize, s.end/ChunkSize)
+			// A chunk that the span begins inside goes to a reader, and would cross the link twice.
+			p.Stored.Expect(ctx, (s.first+ChunkSize-1)/ChunkSize, s.end/ChunkSize)
 		}
 		select {
 		case spans <- s:
