@@ -44,15 +44,15 @@ func WriteParts(w io.Writer, root Hash, parts iter.Seq[Tree]) error {
 	if _, err := w.Write(append([]byte(snapshotMagic), root[:]...)); err != nil {
 		return err
 	}
-	if err := writeBlocks(w, parts, func(b []byte) []byte { return b }); err != nil {
+	if err := writeBlocks(w, parts, 0); err != nil {
 		return err
 	}
 	_, err := w.Write(make([]byte, 4))
 	return err
 }
 
-// writeBlocks encodes blocks on all cores, and writes in order what recode makes of each.
-func writeBlocks(w io.Writer, parts iter.Seq[Tree], recode func(block []byte) []byte) (err error) {
+// writeBlocks encodes blocks on all cores, and writes them in order, less so many of the first bytes of each.
+func writeBlocks(w io.Writer, parts iter.Seq[Tree], skip int) (err error) {
 	// Each block has its own channel, and the channels queue in order.
 	queue := make(chan chan block, 2*runtime.GOMAXPROCS(0))
 	go func() {
@@ -73,7 +73,7 @@ func writeBlocks(w io.Writer, parts iter.Seq[Tree], recode func(block []byte) []
 			err = fmt.Errorf("a value of about %d bytes is too large for a snapshot", len(*b))
 		}
 		if err == nil {
-			_, err = w.Write(recode(*b))
+			_, err = w.Write((*b)[skip:])
 		}
 		blocks.Put(b)
 	}
