@@ -86,13 +86,9 @@ func lacksSpots(query url.Values, held *state.State) bool {
 
 // advance has a replica fetch s, whose root is in the query, and returns the bytes that it was sent. It gives up once those pass the budget.
 func (c *caller) advance(ctx context.Context, to peer.Member, s *state.State, query url.Values, budget int64) (sent int64, _ error) {
-	replica, err := peer.NewClient(c.key, to)
-	if err != nil {
-		return 0, err
-	}
 	dialing, cancel := context.WithTimeout(ctx, hopPatience)
 	defer cancel()
-	conn, err := replica.Dial(dialing)
+	conn, err := c.dial(dialing, to, false)
 	if err != nil {
 		return 0, err
 	}
@@ -104,7 +100,7 @@ func (c *caller) advance(ctx context.Context, to peer.Member, s *state.State, qu
 	replies := make(chan chan []byte, 64)
 	tasks.Go(func() error {
 		defer close(replies)
-		if err := f.call(ctx, replica.URL(advancePath+"?"+query.Encode())); err != nil {
+		if err := f.call(ctx, urlOf(to, advancePath, query)); err != nil {
 			return err
 		}
 		return f.answerRequests(ctx, s, replies)

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
 
 	"meridian.example/cadastre/entry"
@@ -17,7 +16,7 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// These methods send a state ahead of the seed's other files. Each returns at once. If one
+// These methods send parts of a seed ahead. Each returns at once. If one
 // fails, that costs only time, since [Sender.Finish] sends whatever a replica still lacks.
 
 // Prepare has the replicas hold an audited state, which is likely to be close to the seed's.
@@ -27,9 +26,33 @@ func (s *Sender) Prepare(ctx context.Context, audited *state.State) {
 		s.cancelGuess = func() {} // the rest of the preview is on its way
 	}
 	s.dropGuess()
-	s.step(func() {
-		s.spread(ctx, s.advanceAll(ctx, audited), entry.Hash(audited.Root()).String(), audited.WriteSnapshot)
+	whole := newGathering(func([]peer.Member) cargo {
+		return cargo{what: "the state", snapshot: entry.Hash(audited.Root()).String(), write: audited.WriteSnapshot}
 	})
+	s.ahead(ctx, "state", whole, func(l *lane) {
+		if err := s.advanceTo(ctx, l, audited); err != nil && ctx.Err() == nil && !s.noteStall(l, err) {
+			_ = s.join(ctx, whole, l) // which logs a failure
+		}
+	})
+}
+
+// PrepareFiles has the replicas hold the blocks of the files in dir, which are likely to be close to the seed's.
+// It may be called again once those have changed, also while they are being read.
+func (s *Sender) PrepareFiles(ctx context.Context, dir string) {
+	files := newSeedFiles(dir)
+	s.ahead(ctx, "files", files.gathering, func(l *lane) {
+		_, err := s.sendBlocks(ctx, l, files, "")
+		s.noteStall(l, err)
+	})
+}
+
+// ahead adds a step of some kind for the replicas that are waiting.
+func (s *Sender) ahead(ctx context.Context, kind string, g *gathering, work func(*lane)) {
+	s.lanes.add(&step{kind: kind, gatherings: []*gathering{g}, work: func(l *lane) {
+		if !s.lanes.isAbsent(l) && ctx.Err() == nil {
+			work(l)
+		}
+	}})
 }
 
 // Hint sends the newest state file among these suspect archives to the replicas that hold no state.
@@ -52,10 +75,7 @@ func (s *Sender) Hint(ctx context.Context, locations []string, elsewhere func(co
 		return
 	}
 	ctx = s.guess(ctx)
-	s.step(func() {
-		s.hinted = true
-		s.spread(ctx, s.holdingNone(ctx), hintPrefix+rand.Text(), func(w io.Writer) error { return write(ctx, w) })
-	})
+	s.sendGuess(ctx, cargo{what: "a source's state file, as a hint,", snapshot: hintPrefix + rand.Text(), write: func(w io.Writer) error { return write(ctx, w) }})
 }
 
 func isHint(snapshot string) bool { return strings.HasPrefix(snapshot, hintPrefix) }
@@ -63,9 +83,21 @@ func isHint(snapshot string) bool { return strings.HasPrefix(snapshot, hintPrefi
 // StartPreview sends a state that is likely to become the seed's, to the replicas that hold none.
 func (s *Sender) StartPreview(ctx context.Context, p *state.Preview) {
 	ctx, s.preview = s.guess(ctx), p
-	s.step(func() {
+	s.sendGuess(ctx, cargo{what: "the state", snapshot: rand.Text(), write: func(w io.Writer) error {
 		defer context.AfterFunc(ctx, p.Abandon)()
-		s.spread(ctx, s.holdingNone(ctx), rand.Text(), p.WriteSnapshot)
+		return p.WriteSnapshot(w)
+	}})
+}
+
+// sendGuess sends a state to the replicas that hold none.
+func (s *Sender) sendGuess(ctx context.Context, guess cargo) {
+	guess.isGuess = true
+	g := newGathering(always(guess))
+	s.ahead(ctx, "", g, func(l *lane) {
+		l.hinted = l.hinted || isHint(guess.snapshot)
+		if holds, err := s.holdsState(ctx, l); !holds && !s.noteStall(l, err) {
+			_ = s.join(ctx, g, l) // which logs a failure
+		}
 	})
 }
 
@@ -81,81 +113,21 @@ func (s *Sender) dropGuess() {
 	s.preview = nil
 }
 
-// StartState sends the seed's state, or what the replicas still lack of it.
-func (s *Sender) StartState(ctx context.Context, recovered *state.State) {
-	s.started = true
-	s.Prepare(ctx, recovered)
-}
-
-func (s *Sender) start(ctx context.Context, snapshot string, write func(io.Writer) error) {
-	s.dropGuess()
-	s.started = true
-	s.step(func() { s.spread(ctx, s.waiting, snapshot, write) })
-}
-
-func (s *Sender) spread(ctx context.Context, to []peer.Member, snapshot string, write func(io.Writer) error) {
-	if len(to) == 0 || ctx.Err() != nil {
-		return
-	}
-	what := "the state"
-	if isHint(snapshot) {
-		what = "a source's state file, as a hint,"
-	}
-	if err := s.sendState(ctx, to, snapshot, 0, write); err == nil {
-		s.log.Printf("sent %s to the waiting replicas", what)
-	} else if ctx.Err() == nil {
-		s.log.Printf("sending %s failed for some replicas, which will get what they lack later: %v", what, err)
-	}
-}
-
-// holdingNone returns the waiting replicas that hold no state.
-func (s *Sender) holdingNone(ctx context.Context) []peer.Member {
-	return s.failing(ctx, func(m peer.Member) error {
-		reply, err := s.post(ctx, m, readyPath, nil, nil, hopPatience)
-		if err == nil && reply != holdsState {
-			return errHoldsNone
-		}
-		return err
-	})
-}
-
-// advanceAll has the waiting replicas fetch what differs in wanted, and returns those that need all of it.
-func (s *Sender) advanceAll(ctx context.Context, wanted *state.State) []peer.Member {
-	if len(s.waiting) == 0 {
-		return nil
-	}
+// advanceTo has l fetch what differs in wanted. It fails if l needs all of it.
+func (s *Sender) advanceTo(ctx context.Context, l *lane, wanted *state.State) error {
 	// Differences cross the sender's link once for each replica, and the whole only once, at about a quarter of its weight.
-	shares := max(len(s.waiting), 2)
+	shares := max(len(s.lanes.all), 2)
 	budget := max(pieceSize, wanted.Weight()/4/int64(shares))
 	query := url.Values{"root": {entry.Hash(wanted.Root()).String()}}
-	if s.hinted { // an intruder's state may be all false, and should then not use up the budget first
+	if l.hinted { // an intruder's state may be all false, and should then not use up the budget first
 		addSpots(query, wanted, 0.6/float64(shares)) // a key costs about 1.5 times as much as it does in the whole
-		s.hinted = false
+		l.hinted = false
 	}
-	return s.failing(ctx, func(m peer.Member) error {
-		sent, err := s.advance(ctx, m, wanted, query, budget)
-		if err == nil {
-			s.log.Printf("the replica at %s fetched what differs from the state that it held: %d bytes", m.Addr, sent)
-		} else if ctx.Err() == nil && !errors.Is(err, errHoldsNone) {
-			s.log.Printf("the replica at %s will get the whole state, after %d bytes of differences: %v", m.Addr, sent, err)
-		}
-		return err
-	})
-}
-
-// failing calls the waiting replicas, and returns those whose call failed. One that did not answer is
-// left to Finish instead, so that it holds up the others only once.
-func (s *Sender) failing(ctx context.Context, call func(peer.Member) error) (failed []peer.Member) {
-	var silent []peer.Member
-	for i, err := range each(s.waiting, call) {
-		switch {
-		case err == nil || ctx.Err() != nil:
-		case errors.Is(err, errStalled) || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded):
-			silent = append(silent, s.waiting[i])
-		default:
-			failed = append(failed, s.waiting[i])
-		}
+	sent, err := s.advance(ctx, l.Member, wanted, query, budget)
+	if err == nil {
+		s.log.Printf("the replica at %s fetched what differs from the state that it held: %d bytes", l.Addr, sent)
+	} else if ctx.Err() == nil && !errors.Is(err, errHoldsNone) {
+		s.log.Printf("the replica at %s will get the whole state, after %d bytes of differences: %v", l.Addr, sent, err)
 	}
-	s.waiting = slices.DeleteFunc(s.waiting, func(m peer.Member) bool { return slices.Contains(silent, m) })
-	return failed
+	return err
 }

@@ -35,7 +35,7 @@ func (w waiter) mustHold(t *testing.T, want *state.State) (patched bool) {
 
 func deliver(t *testing.T, sender *Sender, s *state.State) {
 	t.Helper()
-	sender.StartState(t.Context(), s)
+	sender.Prepare(t.Context(), s)
 	if missed := sender.Finish(t.Context(), writeSeed(t, s), s.Root()); missed != nil {
 		t.Fatal("missed", missed)
 	}

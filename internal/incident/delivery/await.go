@@ -58,7 +58,7 @@ type Receiver struct {
 // or put there by other means. It closes l. The channel yields what the
 // seed's state file holds. The caller must check its root.
 func (r *Receiver) Await(ctx context.Context, l net.Listener) (<-chan *state.State, error) {
-	r.caller.key = r.LogKey
+	r.caller.dial = asKey(r.LogKey)
 	r.resume()
 	defer r.close()
 	serving, stop := context.WithCancel(ctx)

@@ -141,7 +141,7 @@ func finishWithoutState(t *testing.T, sender *Sender, dir string, s *state.State
 func TestTheReplicasPassTheStateAroundAndIsNoSeedWithoutTheRest(t *testing.T) {
 	s, all := someState(t, 1), []waiter{wait(t), wait(t), wait(t)}
 	dir, sender := writeSeed(t, s), send(t, logKey, all[0].Member, all[1].Member, all[2].Member)
-	sender.StartState(t.Context(), s)
+	sender.Prepare(t.Context(), s)
 	sender.Wait()
 	for _, w := range all {
 		if archive.Exists(w.seed) {
@@ -167,7 +167,7 @@ func TestAReplicaThatFailsMidwayCostsTheOthersOnlyTime(t *testing.T) {
 				fail(t.Context())
 			})
 			dir, sender := writeSeed(t, s), send(t, logKey, first.Member, middle, last.Member)
-			sender.StartState(t.Context(), s)
+			sender.Prepare(t.Context(), s)
 			finishWithoutState(t, sender, dir, s, []string{middle.Addr})
 			first.mustHave(t, dir, s)
 			last.mustHave(t, dir, s)
@@ -178,7 +178,7 @@ func TestAReplicaThatFailsMidwayCostsTheOthersOnlyTime(t *testing.T) {
 func TestAStateFromAnEarlierRunIsNotKept(t *testing.T) {
 	earlier, s, w := someState(t, 1), someState(t, 2), wait(t)
 	dir, sender := writeSeed(t, s), send(t, logKey, w.Member)
-	sender.StartState(t.Context(), earlier)
+	sender.Prepare(t.Context(), earlier)
 	if missed := sender.Finish(t.Context(), dir, s.Root()); missed != nil {
 		t.Fatal("missed", missed)
 	}
@@ -188,8 +188,8 @@ func TestAStateFromAnEarlierRunIsNotKept(t *testing.T) {
 // sendBytes gives a replica these bytes as the snapshot of s, and nothing else ahead of its files.
 func sendBytes(t *testing.T, to waiter, s *state.State, write func(io.Writer) error) *Sender {
 	sender := send(t, logKey, to.Member)
-	sender.start(t.Context(), entry.Hash(s.Root()).String(), write)
 	sender.Wait()
+	_ = sender.sendAlone(t.Context(), sender.lanes.all[0], cargo{snapshot: entry.Hash(s.Root()).String(), write: write}, 0) // some are refused
 	return sender
 }
 
@@ -257,7 +257,7 @@ func TestAReplicaThatTheOthersCannotReachGetsTheStateDirectly(t *testing.T) {
 		_, _ = io.WriteString(w, reached.String()+"\n")
 	})
 	dir, sender := writeSeed(t, s), send(t, logKey, cutOff, reached.Member)
-	sender.StartState(t.Context(), s)
+	sender.Prepare(t.Context(), s)
 	if missed := sender.Finish(t.Context(), dir, s.Root()); !slices.Equal(missed, []string{cutOff.Addr}) {
 		t.Fatal("missed", missed)
 	}
@@ -286,7 +286,7 @@ func TestAStateThatIsSentAsItIsBuiltEndsAsTheSeeds(t *testing.T) {
 		c.change(x)
 		s := x.Commit()
 		dir := writeSeed(t, s)
-		sender.StartState(t.Context(), s)
+		sender.Prepare(t.Context(), s)
 		if missed := sender.Finish(t.Context(), dir, s.Root()); missed != nil {
 			t.Fatalf("%s: missed %s", name, missed)
 		}
@@ -307,7 +307,7 @@ func TestAPreviewIsNotSentASecondTime(t *testing.T) {
 	s := shownState(t, 1, func(p *state.Preview) { sender.StartPreview(t.Context(), p) })
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	sender.StartState(cancelled, s)
+	sender.Prepare(cancelled, s)
 	finishWithoutState(t, sender, writeSeed(t, s), s, nil)
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/document"
 )
@@ -19,7 +18,7 @@ const documentsPatience = time.Minute
 // It fails only if no replica took them, since the others fetch them from one that did.
 func (s *Sender) SendDocuments(ctx context.Context, dir string, size uint64) error {
 	defer s.close()
-	errs := each(s.replicas, func(m peer.Member) error {
+	errs := each(s.lanes.all, func(l *lane) error {
 		body, w := io.Pipe()
 		defer body.Close()
 		go func() {
@@ -27,7 +26,7 @@ func (s *Sender) SendDocuments(ctx context.Context, dir string, size uint64) err
 			err := document.NewDir(archive.DocumentDir(dir)).Scan(0, size, func(k document.Key, data []byte) { pack.Add(document.Document{Key: k, Data: data}) })
 			_ = w.CloseWithError(errors.Join(err, pack.Flush())) // which cannot fail
 		}()
-		_, err := s.post(ctx, m, DocumentsPath, nil, body, documentsPatience)
+		_, err := s.post(ctx, l.Member, call{path: DocumentsPath, body: body, patience: documentsPatience})
 		return err
 	})
 	if slices.Contains(errs, nil) {

@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"net/url"
@@ -70,11 +69,11 @@ func (p *piece) free() {
 	}
 }
 
-// postPiece gives p to a replica, for itself and some others. The reply names those who missed it.
-func (c *caller) postPiece(ctx context.Context, p *piece, to peer.Member, others []peer.Member, patience time.Duration) (string, error) {
+// call returns the one that gives p to a replica, for itself and some others.
+func (p *piece) call(others []peer.Member, patience time.Duration) call {
 	query := url.Values{"snapshot": {p.snapshot}, "number": {strconv.Itoa(p.number)}}
 	for _, m := range others {
 		query.Add("to", m.String())
 	}
-	return c.post(ctx, to, piecePath, query, bytes.NewReader(p.packed.data), patience)
+	return call{path: piecePath, query: query, body: bytes.NewReader(p.packed.data), patience: patience}
 }

@@ -1,17 +1,17 @@
 package delivery
 
 import (
-	"archive/tar"
+	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/entry"
@@ -23,15 +23,17 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// incoming is where the seed is put together. It has the state, and a directory with the other files.
-func (r *Receiver) incoming() string      { return filepath.Clean(r.Seed) + ".incoming" }
-func (r *Receiver) incomingFiles() string { return filepath.Join(r.incoming(), "files") }
+// incoming is where the seed is put together. It has the state, a directory with the other files, and one with their blocks.
+func (r *Receiver) incoming() string       { return filepath.Clean(r.Seed) + ".incoming" }
+func (r *Receiver) incomingFiles() string  { return filepath.Join(r.incoming(), "files") }
+func (r *Receiver) incomingBlocks() string { return filepath.Join(r.incoming(), "blocks") }
 
 func (r *Receiver) routes() http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("POST "+readyPath, http.MaxBytesHandler(r.handle(r.ready), 0))
 	routes.HandleFunc("POST "+advancePath, r.serveAdvance)
 	routes.Handle("POST "+piecePath, http.MaxBytesHandler(r.handle(r.takePiece), mostPacked))
+	routes.Handle("POST "+listPath, http.MaxBytesHandler(r.alone(r.handle(r.takeList)), longestList))
 	routes.HandleFunc("POST "+filesPath, r.alone(r.handle(r.takeFiles)))
 	routes.Handle("POST "+completePath, http.MaxBytesHandler(r.alone(r.handle(r.complete)), 0))
 	return routes
@@ -45,13 +47,45 @@ func (r *Receiver) alone(h http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func (r *Receiver) handle(take func(*http.Request, io.Reader) (reply string, _ error)) http.HandlerFunc {
+// A request is a call that a replica is serving.
+type request struct {
+	*http.Request
+	body io.Reader
+	// moved tells the caller that the work goes on. Reading body does so too.
+	moved func()
+}
+
+// pulse returns what sends the caller a sign of life, if it wants that and has not just had one, and what ends those.
+func pulse(w http.ResponseWriter, req *http.Request) (moved, end func()) {
+	var mu sync.Mutex
+	last, isOver := time.Now(), req.Header.Get(pulseHeader) == ""
+	moved = func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if !isOver && time.Since(last) >= hopPatience/10 {
+			last = time.Now()
+			w.WriteHeader(http.StatusProcessing)
+		}
+	}
+	return moved, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		isOver = true
+	}
+}
+
+func (r *Receiver) handle(take func(request) (reply string, _ error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
 		control := http.NewResponseController(w)
-		// A sender that lost its power must not hold up its next run.
-		body := movingBody{req.Body, func() { _ = control.SetReadDeadline(time.Now().Add(directPatience)) }}
-		reply, err := take(req, body)
+		moved, end := pulse(w, req)
+		body := movingBody{req.Body, func() {
+			moved()
+			// A sender that lost its power must not hold up its next run.
+			_ = control.SetReadDeadline(time.Now().Add(directPatience))
+		}}
+		reply, err := take(request{req, body, moved})
 		_, _ = io.Copy(io.Discard, body) // a reply that comes early may be lost
+		end()
 		status := http.StatusOK
 		if err != nil {
 			r.Logger.Warn("cannot take the seed", "cause", err)
@@ -65,7 +99,7 @@ func (r *Receiver) handle(take func(*http.Request, io.Reader) (reply string, _ e
 	}
 }
 
-func (r *Receiver) ready(*http.Request, io.Reader) (string, error) {
+func (r *Receiver) ready(request) (string, error) {
 	if r.holdsState() {
 		return holdsState, nil
 	}
@@ -95,7 +129,7 @@ func (r *Receiver) resume() {
 }
 
 // takePiece keeps a piece and passes it on, both at once.
-func (r *Receiver) takePiece(req *http.Request, body io.Reader) (missed string, err error) {
+func (r *Receiver) takePiece(req request) (missed string, err error) {
 	query := req.URL.Query()
 	others := make([]peer.Member, len(query["to"]))
 	for i, text := range query["to"] {
@@ -103,17 +137,14 @@ func (r *Receiver) takePiece(req *http.Request, body io.Reader) (missed string, 
 			return "", err
 		}
 	}
-	p, err := readPiece(query, body, req.ContentLength)
+	p, err := readPiece(query, req.body, req.ContentLength)
 	if err != nil {
 		return "", err
 	}
 	defer p.free()
 	var keeping sync.WaitGroup
 	keeping.Go(func() { err = r.keepPiece(p) })
-	faults := each(others, func(m peer.Member) error {
-		_, err := r.caller.postPiece(req.Context(), p, m, nil, hopPatience)
-		return err
-	})
+	faults := r.passOn(req, p, others)
 	keeping.Wait()
 	for i, fault := range faults {
 		if fault != nil {
@@ -125,10 +156,32 @@ func (r *Receiver) takePiece(req *http.Request, body io.Reader) (missed string, 
 	return missed, err
 }
 
+// passOn gives p to the others. Once a majority of the replicas has it, the rest get only a little longer.
+func (r *Receiver) passOn(req request, p *piece, others []peer.Member) []error {
+	ctx, cancel := context.WithCancelCause(req.Context())
+	defer cancel(nil)
+	var passed atomic.Int64
+	began := time.Now()
+	return each(others, func(m peer.Member) error {
+		onward := p.call(nil, hopPatience)
+		onward.moved = req.moved
+		_, err := r.caller.post(ctx, m, onward)
+		if err == nil && int(passed.Add(1))+1 == majority(len(others)+1) {
+			lag := time.AfterFunc(lagAllowed(began), func() { cancel(errors.New("it is far slower than the others")) })
+			context.AfterFunc(ctx, func() { lag.Stop() })
+		}
+		return err
+	})
+}
+
 func (r *Receiver) keepPiece(p *piece) error {
 	plain, err := p.unpack()
 	if err != nil {
 		return err
+	}
+	if p.snapshot == blocksSnapshot {
+		defer plain.free()
+		return r.keepBlocks(plain.data)
 	}
 	a, err := r.arrivalOf(p.snapshot)
 	if err != nil {
@@ -184,37 +237,8 @@ func (r *Receiver) dropArrival() {
 	r.receiving.Wait()
 }
 
-// takeFiles stores all of a seed but its state.
-func (r *Receiver) takeFiles(req *http.Request, body io.Reader) (string, error) {
-	if r.hasSeed() { // a replica on the recovery's own machine finds it there
-		return "", nil
-	}
-	r.filesOf = ""
-	dir := r.incomingFiles()
-	if err := errors.Join(os.RemoveAll(dir), archive.Create(dir)); err != nil {
-		return "", err
-	}
-	for files := tar.NewReader(body); ; {
-		file, err := files.Next()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return "", err
-		}
-		if !filepath.IsLocal(file.Name) || filepath.Clean(file.Name) == archive.StatePath("") {
-			return "", fmt.Errorf("%q is not among a seed's files", file.Name)
-		}
-		if err := durable.Stream(filepath.Join(dir, file.Name), fs.FileMode(file.Mode).Perm(), copyFrom(files)); err != nil {
-			return "", err
-		}
-	}
-	r.filesOf = req.URL.Query().Get("root")
-	return "", nil
-}
-
 // complete joins the state to the other files, and gives the seed its name.
-func (r *Receiver) complete(req *http.Request, _ io.Reader) (missing string, _ error) {
+func (r *Receiver) complete(req request) (missing string, _ error) {
 	if r.hasSeed() {
 		return "", nil
 	}
@@ -259,7 +283,7 @@ func (r *Receiver) name(file *statefile.File, loaded *state.State) error {
 	if err := durable.Rename(r.incomingFiles(), r.Seed); err != nil {
 		return fmt.Errorf("%w; if that is an older seed, move it away", err)
 	}
-	_ = os.Remove(r.incoming()) // it is empty, and does no harm
+	_ = os.RemoveAll(r.incoming()) // it has only the blocks, which do no harm
 	return nil
 }
 

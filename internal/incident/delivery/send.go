@@ -1,21 +1,19 @@
 package delivery
 
 import (
-	"archive/tar"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/url"
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/durable"
-	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/store/archive"
@@ -26,53 +24,63 @@ import (
 // A Sender delivers one seed. With no replicas it does nothing. Its methods are for one goroutine at a time.
 type Sender struct {
 	caller
-	replicas []peer.Member
-	log      *progress.Log
+	lanes   *lanes
+	spreads sync.WaitGroup
+	log     *progress.Log
 
-	steps parallel.Queue
-	// waiting has the replicas that answered a call, and have not stalled since. Only steps use it.
-	waiting []peer.Member
-	// hinted says that they may hold a hint. Only steps use it.
-	hinted bool
-	// started is set once the seed's state is on its way. preview is on its way, and may become it.
-	started bool
+	// preview is on its way, and may become the seed's state.
 	preview *state.Preview
 	// cancelGuess ends the sending of a hint or a preview.
 	cancelGuess func()
+	// seed is set once the complete seed is on its way.
+	seed *completeSeed
 }
 
 // NewSender starts asking the replicas whether they are waiting, so that the
 // operator hears of a mistake while there is still time to mend it.
 func NewSender(ctx context.Context, logKey *sig.PrivateKey, replicas []peer.Member, log *progress.Log) *Sender {
-	s := &Sender{caller: caller{key: logKey}, replicas: replicas, log: log, cancelGuess: func() {}}
-	s.CallAbsent(ctx)
+	return newSender(ctx, asKey(logKey), replicas, log)
+}
+
+func newSender(ctx context.Context, dial dialer, replicas []peer.Member, log *progress.Log) *Sender {
+	s := &Sender{caller: caller{dial: dial}, log: log, cancelGuess: func() {}}
+	s.lanes = newLanes(replicas, s.hangUp) // by the next step a connection may be dead, and nothing would show it
+	s.lanes.add(&step{work: func(l *lane) { s.call(ctx, l) }})
 	return s
 }
 
+// HasReplicas reports whether there is any to send to.
+func (s *Sender) HasReplicas() bool { return len(s.lanes.all) > 0 }
+
 // CallAbsent starts asking those that were not waiting whether they are now, so that later states go to them too.
 func (s *Sender) CallAbsent(ctx context.Context) {
-	ask := func(m peer.Member) error {
-		_, err := s.post(ctx, m, readyPath, nil, nil, hopPatience)
-		return s.unlessSeeded(ctx, m, err)
-	}
-	s.step(func() {
-		absent := slices.DeleteFunc(slices.Clone(s.replicas), func(m peer.Member) bool { return slices.Contains(s.waiting, m) })
-		for i, err := range each(absent, ask) {
-			if err == nil {
-				s.waiting = append(s.waiting, absent[i])
-			} else if !errors.Is(err, errSeeded) {
-				s.log.Printf("the replica at %s is not waiting for this seed, and will be tried again at the end: %v", absent[i].Addr, err)
-			}
+	s.lanes.add(&step{work: func(l *lane) {
+		if s.lanes.isAbsent(l) {
+			s.call(ctx, l)
 		}
-	})
+	}})
 }
 
-// step does work in the background, after the steps before it.
-func (s *Sender) step(work func()) {
-	s.steps.Add(func() {
-		work()
-		s.close() // by the next step these connections may be dead, and nothing would show it
-	})
+func (s *Sender) call(ctx context.Context, l *lane) {
+	_, err := s.holdsState(ctx, l)
+	err = s.unlessSeeded(ctx, l.Member, err)
+	if s.lanes.setAbsent(l, err != nil); err != nil && !errors.Is(err, errSeeded) {
+		s.log.Printf("the replica at %s is not waiting for this seed, and will be tried again at the end: %v", l.Addr, err)
+	}
+}
+
+func (s *Sender) holdsState(ctx context.Context, l *lane) (bool, error) {
+	reply, err := s.post(ctx, l.Member, call{path: readyPath, patience: hopPatience})
+	return reply == holdsState, err
+}
+
+// noteStall leaves a replica to Finish if it has not answered, and reports whether that is so.
+func (s *Sender) noteStall(l *lane, err error) bool {
+	hasStalled := errors.Is(err, errStalled) || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
+	if hasStalled {
+		s.lanes.setAbsent(l, true)
+	}
+	return hasStalled
 }
 
 var errSeeded = errors.New("it has the seed already")
@@ -82,65 +90,110 @@ func (s *Sender) unlessSeeded(ctx context.Context, m peer.Member, failure error)
 	if failure == nil || errors.Is(failure, errStalled) {
 		return failure
 	}
-	if _, err := s.post(ctx, m, SeededPath, nil, nil, hopPatience); err != nil {
+	if _, err := s.post(ctx, m, call{path: SeededPath, patience: hopPatience}); err != nil {
 		return failure
 	}
 	return errSeeded
 }
 
 // Wait returns once nothing is being sent. Cancel the context to hasten that.
-func (s *Sender) Wait() { s.steps.Wait() }
+func (s *Sender) Wait() {
+	s.lanes.await(isIdle, false)
+	s.spreads.Wait()
+}
 
-// Finish delivers the complete seed in dir, whose state has this root. It returns
-// the addresses of the replicas that neither took it nor had it.
+// WaitForMost is Wait for a majority of the replicas, and for any others that keep up with those.
+func (s *Sender) WaitForMost() { s.lanes.await(isIdle, true) }
+
+// A completeSeed is one whose epoch is open.
+type completeSeed struct {
+	dir, root string
+	files     *seedFiles
+	// state reads it from the disk, or returns nil. whole gathers the replicas that need all of it.
+	state func() *state.State
+	whole *gathering
+
+	mu     sync.Mutex
+	missed []peer.Member
+}
+
+// StartSeed starts to deliver the complete seed in dir, whose state has this root. It sends what each replica still lacks.
+func (s *Sender) StartSeed(ctx context.Context, dir string, root entry.Hash) {
+	s.dropGuess()
+	seed := &completeSeed{dir: dir, root: root.String(), files: newSeedFiles(dir), state: sync.OnceValue(func() *state.State { return <-Load(dir) })}
+	seed.whole, s.seed = newGathering(always(seed.stored())), seed
+	s.lanes.add(&step{gatherings: []*gathering{seed.files.gathering, seed.whole}, work: func(l *lane) {
+		switch err := s.unlessSeeded(ctx, l.Member, s.finishOne(ctx, l, seed)); {
+		case err == nil:
+			s.log.Printf("delivered the seed to %s", l.Addr)
+		case errors.Is(err, errSeeded):
+			s.log.Printf("the replica at %s has the seed already", l.Addr)
+		default:
+			s.log.Printf("the seed was not delivered to %s: %v", l.Addr, err)
+			s.lanes.setAbsent(l, true)
+			seed.mu.Lock()
+			defer seed.mu.Unlock()
+			seed.missed = append(seed.missed, l.Member)
+		}
+	}})
+}
+
+func (c *completeSeed) stored() cargo {
+	return cargo{what: "the state", snapshot: c.root, write: storedState(c.dir)}
+}
+
+// Finish delivers that seed, unless it is on its way, and waits for every replica. It returns
+// the addresses of those that neither took it nor had it.
 func (s *Sender) Finish(ctx context.Context, dir string, root entry.Hash) (missed []string) {
-	defer s.close()
-	if !s.started {
-		s.start(ctx, root.String(), storedState(dir))
+	if s.seed == nil {
+		s.StartSeed(ctx, dir, root)
 	}
-	deliver := func(m peer.Member) error {
-		err := s.unlessSeeded(ctx, m, s.finishOne(ctx, m, dir, root.String()))
-		if errors.Is(err, errSeeded) {
-			s.log.Printf("the replica at %s has the seed already", m.Addr)
-			return nil
-		}
-		if err != nil {
-			s.log.Printf("the seed was not delivered to %s: %v", m.Addr, err)
-		} else {
-			s.log.Printf("delivered the seed to %s", m.Addr)
-		}
-		return err
-	}
-	for i, err := range each(s.replicas, deliver) {
-		if err != nil {
-			missed = append(missed, s.replicas[i].Addr)
+	s.Wait()
+	for _, l := range s.lanes.all {
+		if slices.Contains(s.seed.missed, l.Member) {
+			missed = append(missed, l.Addr)
 		}
 	}
+	s.seed = nil // which may hold the state
 	return missed
 }
 
-func (s *Sender) finishOne(ctx context.Context, to peer.Member, dir, root string) error {
-	query := url.Values{"root": {root}}
-	files, w := io.Pipe()
-	go func() { _ = w.CloseWithError(writeFiles(w, dir)) }()
-	defer files.Close()
-	if _, err := s.post(ctx, to, filesPath, query, files, directPatience); err != nil {
+func (s *Sender) finishOne(ctx context.Context, l *lane, seed *completeSeed) error {
+	if err := s.sendFiles(ctx, l, seed.files, seed.root); err != nil {
 		return err
 	}
-	// A replica with a seed passes on no more pieces.
-	s.Wait()
-	missing, err := s.post(ctx, to, completePath, query, nil, directPatience)
+	s.lanes.setAbsent(l, false)
+	complete := func() (missing string, _ error) {
+		return s.post(ctx, l.Member, call{path: completePath, query: url.Values{"root": {seed.root}}, patience: directPatience})
+	}
+	missing, err := complete()
 	if err != nil || missing == "" {
 		return err
 	}
-	first, _ := strconv.Atoi(missing) // or else all of it
-	unsent := s.sendState(ctx, []peer.Member{to}, root, first, storedState(dir))
+	var unsent error
+	if first, _ := strconv.Atoi(missing); first > 0 {
+		s.pass(seed.whole, l)
+		unsent = s.sendAlone(ctx, l, seed.stored(), first)
+	} else if s.advanceToSeed(ctx, l, seed) {
+		s.pass(seed.whole, l)
+	} else {
+		unsent = s.join(ctx, seed.whole, l)
+	}
 	// Even after a failure, since this has the replica drop a state that it could not take.
-	missing, err = s.post(ctx, to, completePath, query, nil, directPatience)
+	missing, err = complete()
 	if err == nil && missing != "" {
 		return fmt.Errorf("sending the state: %w", cmp.Or(unsent, errors.New("the replica still lacks some of it")))
 	}
 	return err
+}
+
+// advanceToSeed reports whether l held a state, as from an earlier run, and has fetched what differs in the seed's.
+func (s *Sender) advanceToSeed(ctx context.Context, l *lane, seed *completeSeed) bool {
+	if holds, _ := s.holdsState(ctx, l); !holds || seed.state() == nil {
+		return false
+	}
+	l.hinted = true // for all that this run knows
+	return s.advanceTo(ctx, l, seed.state()) == nil
 }
 
 // storedState writes the snapshot of the seed in dir.
@@ -153,31 +206,4 @@ func storedState(dir string) func(io.Writer) error {
 		defer snapshot.Close()
 		return copyFrom(snapshot)(w)
 	}
-}
-
-// writeFiles writes all of a seed but its state as a tar file.
-func writeFiles(w io.Writer, dir string) error {
-	out, seed := tar.NewWriter(w), os.DirFS(dir)
-	err := fs.WalkDir(seed, ".", func(name string, d fs.DirEntry, err error) error {
-		if err != nil || d.IsDir() || name == archive.StatePath("") {
-			return err
-		}
-		f, err := seed.Open(name)
-		if err != nil {
-			return err
-		}
-		defer f.Close()
-		info, err := f.Stat()
-		if err != nil {
-			return err
-		}
-		if err := out.WriteHeader(&tar.Header{Name: name, Size: info.Size(), Mode: int64(info.Mode().Perm())}); err != nil {
-			return err
-		}
-		return copyFrom(f)(out)
-	})
-	if err != nil {
-		return err
-	}
-	return out.Close()
 }

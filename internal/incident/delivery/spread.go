@@ -1,26 +1,33 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"meridian.example/cadastre/internal/node/peer"
 )
 
-// A spread sends one snapshot to some replicas. Each piece goes to the next that has room
+// A replica is given more pieces at once while each takes under quickPiece, and fewer if one takes over
+// slowPiece. On a narrow link many connections would starve each other, and a wide one needs them.
+const quickPiece, slowPiece = 2 * time.Second, 5 * time.Second
+
+// A spread sends one cargo to some replicas. Each piece goes to the next that has room
 // for one, so a slow replica passes on few. One that misses a piece is left out from then on.
 type spread struct {
 	*caller
 	ctx      context.Context
 	stop     context.CancelCauseFunc
 	snapshot string
+	leftOut  func(peer.Member, missed)
 	// room has a replica once for each further piece that it may be given.
-	room    chan peer.Member
+	room    chan *hop
 	sending sync.WaitGroup
 
 	// filling is the piece with the number next. Those before first are not sent.
@@ -28,34 +35,69 @@ type spread struct {
 	first, next int
 
 	mu   sync.Mutex
-	live []peer.Member
-	// faults say why the others were left out.
-	faults []error
+	live []*hop
+	// unsent has the numbers of the pieces that are under way, and of the next.
+	unsent map[int]bool
 }
 
-// sendState spreads the snapshot that write produces, from the piece first on. It
-// fails if any of the replicas missed some of it.
-func (c *caller) sendState(ctx context.Context, to []peer.Member, snapshot string, first int, write func(io.Writer) error) error {
-	s := &spread{caller: c, snapshot: snapshot, first: first, filling: newBuffer(), live: slices.Clone(to), room: make(chan peer.Member, piecesAtOnce*len(to))}
+// A hop is a replica in a spread. The spread's lock guards its numbers.
+type hop struct {
+	peer.Member
+	// ctx ends once it is left out.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// window is how many pieces it may be given at once.
+	window int
+	// calls are those that may be bringing it a piece.
+	calls sync.WaitGroup
+}
+
+// missed is what a replica lacks of a cargo.
+type missed struct {
+	// why is nil if it lacks nothing, and otherwise it may lack any piece from first on.
+	why   error
+	first int
+	// isFinal says that it would fare no better by itself.
+	isFinal bool
+}
+
+var errLeftBehind = errors.New("another replica could not pass a piece to it in good time")
+
+// spread sends a cargo from the piece first on, and returns the replicas that got all of it. It tells
+// leftOut of each other one, as soon as no piece is on its way there.
+func (c *caller) spread(ctx context.Context, to []peer.Member, load cargo, first int, leftOut func(peer.Member, missed)) (arrived []peer.Member) {
+	s := &spread{caller: c, snapshot: load.snapshot, first: first, filling: newBuffer(), room: make(chan *hop, piecesAtOnce*len(to)), unsent: map[int]bool{first: true}}
+	s.leftOut = func(m peer.Member, left missed) {
+		left.isFinal = len(to) == 1
+		leftOut(m, left)
+	}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	defer s.stop(nil)
-	for range piecesAtOnce {
-		for _, m := range to {
-			s.room <- m
-		}
+	for _, m := range to {
+		h := &hop{Member: m, window: 1}
+		h.ctx, h.cancel = context.WithCancel(s.ctx)
+		s.live = append(s.live, h)
+		s.room <- h
 	}
-	err := write(s)
+	err := ctx.Err()
+	if err == nil {
+		err = load.write(s)
+	}
 	if err == nil && len(s.filling.data) > 0 {
 		err = s.flush()
 	}
-	if err == nil {
+	if err == nil && load.snapshot != blocksSnapshot {
 		err = s.flush() // the empty piece
 	}
 	s.sending.Wait()
-	if len(s.faults) > 0 {
-		return errors.Join(s.faults...)
+	for _, h := range s.live {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			leftOut(h.Member, missed{why: err, isFinal: true})
+		} else {
+			arrived = append(arrived, h.Member)
+		}
 	}
-	return errors.Join(err, ctx.Err())
+	return arrived
 }
 
 func (s *spread) Write(b []byte) (n int, err error) {
@@ -75,12 +117,15 @@ func (s *spread) flush() error {
 	s.filling, s.next = newBuffer(), number+1
 	if number < s.first {
 		plain.free()
-		return nil
+		return s.ctx.Err()
 	}
 	to, err := s.awaitRoom()
 	if err != nil {
 		return err
 	}
+	s.mu.Lock()
+	s.unsent[number+1] = true
+	s.mu.Unlock()
 	s.sending.Go(func() {
 		p := packPiece(s.snapshot, number, plain.data)
 		plain.free()
@@ -91,60 +136,95 @@ func (s *spread) flush() error {
 }
 
 // awaitRoom returns a replica that may be given a piece.
-func (s *spread) awaitRoom() (peer.Member, error) {
+func (s *spread) awaitRoom() (*hop, error) {
 	for {
 		select {
-		case m := <-s.room:
-			if _, live := s.besides(m); live {
-				return m, nil
+		case h := <-s.room:
+			if h.ctx.Err() == nil {
+				return h, nil
 			}
 		case <-s.ctx.Done():
-			return peer.Member{}, context.Cause(s.ctx)
+			return nil, context.Cause(s.ctx)
 		}
 	}
 }
 
 // send tries one replica after another, until one has taken p and passed it on.
-func (s *spread) send(p *piece, to peer.Member) {
-	for {
-		others, _ := s.besides(to)
-		patience := directPatience
-		if len(others) > 0 {
-			patience = 2 * hopPatience // it must be able to outwait one of those
-		}
-		missed, err := s.postPiece(s.ctx, p, to, others, patience)
-		if err == nil {
-			for _, m := range others {
-				if strings.Contains(missed, m.String()+"\n") {
-					s.leaveOut(m, fmt.Errorf("the replica at %s could not pass a piece to it", to.Addr))
-				}
-			}
-			s.room <- to
-			return
-		}
+func (s *spread) send(p *piece, to *hop) {
+	for err := s.sendBy(p, to); err != nil; err = s.sendBy(p, to) {
 		p.inUse = true
-		s.leaveOut(to, err)
 		if to, err = s.awaitRoom(); err != nil {
 			return
 		}
 	}
-}
-
-// besides returns the live replicas other than m, and whether m is one too.
-func (s *spread) besides(m peer.Member) (others []peer.Member, live bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	others = slices.DeleteFunc(slices.Clone(s.live), func(other peer.Member) bool { return other == m })
-	return others, len(others) < len(s.live)
+	delete(s.unsent, p.number)
 }
 
-func (s *spread) leaveOut(m peer.Member, why error) {
+func (s *spread) sendBy(p *piece, to *hop) error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if i := slices.Index(s.live, m); i >= 0 {
-		s.live = slices.Delete(s.live, i, i+1)
-		s.faults = append(s.faults, fmt.Errorf("%s: %w", m.Addr, why))
+	all := slices.Clone(s.live)
+	var others []peer.Member
+	for _, h := range all {
+		h.calls.Add(1)
+		defer h.calls.Done()
+		if h != to {
+			others = append(others, h.Member)
+		}
 	}
+	s.mu.Unlock()
+	patience := directPatience
+	if len(others) > 0 {
+		patience = 2 * hopPatience // it must be able to outwait one of those
+	}
+	began := time.Now()
+	missing, err := s.post(to.ctx, to.Member, p.call(others, patience))
+	behind := slices.DeleteFunc(slices.Clone(all), func(h *hop) bool { return h == to || !strings.Contains(missing, h.String()+"\n") })
+	if err == nil && len(behind) >= majority(len(all)) {
+		err = errors.New("it cannot pass pieces on to most of the others")
+	}
+	if err != nil {
+		s.leaveOut(to, err)
+		return err
+	}
+	for _, h := range behind {
+		s.leaveOut(h, fmt.Errorf("%w: that at %s", errLeftBehind, to.Addr))
+	}
+	s.makeRoom(to, time.Since(began))
+	return nil
+}
+
+// makeRoom follows a piece that a replica has taken in this time.
+func (s *spread) makeRoom(h *hop, took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case took > slowPiece && h.window > 1:
+		h.window--
+		return
+	case took < quickPiece && h.window < piecesAtOnce:
+		h.window++
+		s.room <- h
+	}
+	s.room <- h
+}
+
+func (s *spread) leaveOut(h *hop, why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i := slices.Index(s.live, h)
+	if i < 0 {
+		return
+	}
+	s.live = slices.Delete(s.live, i, i+1)
+	h.cancel()
+	left := missed{why: why, first: slices.Min(slices.Collect(maps.Keys(s.unsent)))}
+	// A late piece would take the place of whatever the replica is sent next.
+	s.sending.Go(func() {
+		h.calls.Wait()
+		s.leftOut(h.Member, left)
+	})
 	if len(s.live) == 0 {
 		s.stop(errors.New("no replica is left"))
 	}

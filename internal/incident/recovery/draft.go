@@ -297,6 +297,7 @@ func (d *draftStep) beginSeed(ctx context.Context) error {
 		return err
 	}
 	d.held.seed.prepare(ctx, result.audit.Replay.State)
+	d.held.seed.prepareFiles(ctx, d.view.chain, result.audit)
 	d.held.body = d.held.seed.begin(ctx, d.view.chain, d.record, result.audit)
 	d.held.bodySums = d.held.seed.sumAhead(d.held.body)
 	d.held.saved = start(func() error { return result.audit.Save(string(d.dir)) })

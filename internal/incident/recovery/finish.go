@@ -48,16 +48,20 @@ func (f *finishStep) run(ctx context.Context) error {
 	if err := f.releaseSeed(); err != nil {
 		return err
 	}
-	unnoted := f.deliverSeed(ctx)
+	unnoted := f.startDelivery(ctx)
+	// Writes resume with a majority of the replicas, so what their clients need does not wait for a slow one.
+	f.held.seed.sender.WaitForMost()
+	f.shareCertificate(ctx)
+	undismissed := f.dismiss(ctx)
+	f.outcome.Undelivered = f.held.seed.sender.Finish(ctx, f.dir.path(workdir.SeedDir), f.opened.record.StateRoot)
+	if undismissed != nil {
+		return undismissed
+	}
 	return cmp.Or(f.conclude(ctx), unnoted)
 }
 
 // conclude does what is left once writes can resume.
 func (f *finishStep) conclude(ctx context.Context) error {
-	f.shareCertificate(ctx)
-	if err := f.dismiss(ctx); err != nil {
-		return err
-	}
 	if err := f.held.awaitSaved(); err != nil {
 		f.log.Printf("the next audit here will take longer, since the progress could not be kept: %v", err)
 	}
@@ -103,8 +107,8 @@ func (f *finishStep) releaseSeed() error {
 // seedSent is an empty file that is there from before the seed is first delivered. A later run may not name those replicas.
 const seedSent = "seed.sent"
 
-// deliverSeed gives the finished seed to the replicas that wait for it.
-func (f *finishStep) deliverSeed(ctx context.Context) error {
+// startDelivery starts to give the finished seed to the replicas that wait for it.
+func (f *finishStep) startDelivery(ctx context.Context) error {
 	var unnoted error
 	if len(f.options.Deliver) > 0 && !f.dir.has(seedSent) {
 		// An earlier run may have left documents to the directories. A failure must not keep writes stopped.
@@ -115,7 +119,7 @@ func (f *finishStep) deliverSeed(ctx context.Context) error {
 			unnoted = f.dir.write(seedSent, nil)
 		}
 	}
-	f.outcome.Undelivered = f.held.seed.sender.Finish(ctx, f.dir.path(workdir.SeedDir), f.opened.record.StateRoot)
+	f.held.seed.sender.StartSeed(ctx, f.dir.path(workdir.SeedDir), f.opened.record.StateRoot)
 	return unnoted
 }
 

@@ -131,6 +131,7 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	defer sender.Wait()
 	defer cancel()
 	held := &standby{seed: newSeedWriter(&options, sender), fingerprints: stored.NewFingerprints()}
+	defer held.seed.dropEarly()
 	for awaited := uint64(0); ; { // the epoch in which the last pass waited
 		// Signatures can take days, so each pass checks the directory and the cosigners as a new run would.
 		p := newPass(&options, held)

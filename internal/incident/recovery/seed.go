@@ -35,6 +35,8 @@ type seedWriter struct {
 	sender *delivery.Sender
 	// written waits for the last state that was prepared.
 	written func() error
+	// earlyChunks are those in earlyFiles.
+	earlyChunks map[uint64]bool
 	// given are the sources that the operator named.
 	given []string
 }
@@ -46,13 +48,54 @@ func newSeedWriter(o *Options, sender *delivery.Sender) *seedWriter {
 	dir := directory(o.Dir)
 	// Replicas that get no delivery may well start from this very file, so it then stays in the page cache.
 	draft := statefile.NewDraft(dir.path(earlyFile), len(o.Deliver) > 0)
-	return &seedWriter{dir: dir, log: o.Log, state: draft, sender: sender, written: func() error { return nil }, given: o.Sources.Locations}
+	return &seedWriter{dir: dir, log: o.Log, state: draft, sender: sender, written: func() error { return nil }, earlyChunks: map[uint64]bool{}, given: o.Sources.Locations}
 }
 
 // prepare starts to write and send an audited state, from which the final one will differ little.
 func (w *seedWriter) prepare(ctx context.Context, audited *state.State) {
 	w.sender.Prepare(ctx, audited)
 	w.written = w.state.Prepare(audited)
+}
+
+// earlyFiles has the seed's other files, as they would be if the epoch were fenced now.
+const earlyFiles = ".tmp-seed"
+
+// prepareFiles starts to send those of an audit of the running registry. If that fails, they cross after the fence.
+func (w *seedWriter) prepareFiles(ctx context.Context, chain *trust.Chain, live *audit.Result) {
+	if !w.sender.HasReplicas() {
+		return
+	}
+	dir := w.dir.path(earlyFiles)
+	if err := w.writeEarlyFiles(ctx, chain, live, dir); err != nil {
+		w.log.Printf("some of the seed's files will be sent after the fence: %v", err)
+		w.dropEarly() // the disk may be full
+		return
+	}
+	w.sender.PrepareFiles(ctx, dir)
+}
+
+func (w *seedWriter) writeEarlyFiles(ctx context.Context, chain *trust.Chain, live *audit.Result, dir string) error {
+	if err := errors.Join(archive.Create(dir), archive.PutQuarantine(dir, live.Replay.Ledger)); err != nil {
+		return err
+	}
+	// A chunk that an earlier audit pieced together stays, though those that follow it read only what is new.
+	lost := merkle.Outermost(provenlog.Lost(chain.Records(0)...), live.Holes)
+	chunks := slices.DeleteFunc(w.carriedChunks(live), func(n uint64) bool { return w.earlyChunks[n] })
+	seed, err := headLog(ctx, live, lost, chunks, dir)
+	if err != nil {
+		return err
+	}
+	for _, n := range chunks {
+		w.earlyChunks[n] = true
+	}
+	seed.Records = chain.Files()
+	return archive.WriteSeed(dir, *seed)
+}
+
+// dropEarly removes earlyFiles, to leave room for the seed itself.
+func (w *seedWriter) dropEarly() {
+	_ = os.RemoveAll(w.dir.path(earlyFiles)) // or else the next run does
+	clear(w.earlyChunks)
 }
 
 // preview is prepare for a state that is still being built.
@@ -138,7 +181,8 @@ func (w *seedWriter) sumBody() (string, error) {
 // finish adds the state, and the record with which chain ends.
 func (w *seedWriter) finish(ctx context.Context, body seedBody, chain *trust.Chain, recovered *state.State, opening checkpoint.Tree) error {
 	dir := w.dir.path(partialSeed)
-	w.sender.StartState(ctx, recovered)
+	w.sender.Prepare(ctx, recovered)
+	w.dropEarly()
 	var group errgroup.Group
 	group.Go(func() error { return w.dir.write(documentsOwed, nil) })
 	group.Go(func() error { return w.state.Finish(recovered, archive.StatePath(dir)) })
@@ -168,12 +212,19 @@ func (w *seedWriter) abandon(body seedBody) error {
 // seedLog is headLog for a seed. It writes to dir the chunks that no one copy
 // holds whole, which may be the whole log, and those that a mirror may have to be fed.
 func (w *seedWriter) seedLog(ctx context.Context, fenced *trust.Chain, result *audit.Result, lost merkle.Holes, dir string) (*archive.Seed, error) {
-	count, _ := slices.BinarySearch(result.Repaired, result.Head.Tree.Size()/stitch.ChunkSize)
-	chunks := slices.Concat(result.Repaired[:count], w.dir.onlyKept(result), unsavedChunks(fenced, result, lost))
+	chunks := slices.Concat(w.carriedChunks(result), unsavedChunks(fenced, result, lost))
 	slices.Sort(chunks)
 	seed, err := headLog(ctx, result, lost, slices.Compact(chunks), dir)
 	seed.Copies = result.Copies.SeedLocations()
 	return seed, err
+}
+
+// carriedChunks lists, in order, the whole chunks that no one source holds.
+func (w *seedWriter) carriedChunks(result *audit.Result) []uint64 {
+	count, _ := slices.BinarySearch(result.Repaired, result.Head.Tree.Size()/stitch.ChunkSize)
+	chunks := slices.Concat(result.Repaired[:count], w.dir.onlyKept(result))
+	slices.Sort(chunks)
+	return slices.Compact(chunks)
 }
 
 func appendRecord(seed *archive.Seed, chain *trust.Chain) {

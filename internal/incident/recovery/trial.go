@@ -113,10 +113,34 @@ func (t *trial) getReady(ctx context.Context) error {
 		t.log.Printf("reading the log before the fence, so that writes stop only briefly. %s", orFenceAnyway)
 	}
 	t.held.seed.sender.CallAbsent(ctx) // a replica needs the new log key, which this run may have made
-	var err error
 	if t.held.live == nil || !t.hasRead {
-		err = t.auditLive(ctx, false)
+		if err := t.readBeforeFence(ctx); err != nil {
+			return err
+		}
 	}
+	// Over a narrow link the registry moves on meanwhile, and the difference would cross with writes stopped.
+	for range lastCatchUps {
+		began := time.Now()
+		if t.held.seed.sender.WaitForMost(); time.Since(began) < followEvery || t.held.live == nil {
+			break
+		}
+		if err := t.readBeforeFence(ctx); err != nil {
+			return err
+		}
+	}
+	t.held.seed.sender.WaitForMost()
+	if err := t.held.seed.written(); err != nil {
+		return fmt.Errorf("nothing was fenced, since the seed's state cannot be written: %w", err)
+	}
+	return ctx.Err()
+}
+
+// lastCatchUps bounds how often getReady reads again, since an intruder may write faster than the link carries.
+const lastCatchUps = 2
+
+// readBeforeFence is auditLive, but fails only for a reason not to fence.
+func (t *trial) readBeforeFence(ctx context.Context) error {
+	err := t.auditLive(ctx, false)
 	if refusal, _ := errors.AsType[*findings.Refusal](err); refusal.IsOfRuling() || errors.Is(err, errNewKeys) {
 		return err
 	}
@@ -126,11 +150,7 @@ func (t *trial) getReady(ctx context.Context) error {
 	if err != nil && ctx.Err() == nil {
 		t.log.Printf("the log could not be read before the fence: %v", err)
 	}
-	t.held.seed.sender.Wait()
-	if err := t.held.seed.written(); err != nil {
-		return fmt.Errorf("nothing was fenced, since the seed's state cannot be written: %w", err)
-	}
-	return ctx.Err()
+	return nil
 }
 
 // liveAuditor returns one for the running registry, under the ruling, that goes on from the audit that is held.
@@ -177,6 +197,7 @@ func (t *trial) auditLive(ctx context.Context, keep bool) (err error) {
 	}
 	f := result.Findings
 	if !f.Refusal.IsOfRuling() {
+		t.held.seed.prepareFiles(ctx, a.Chain, result)
 		if _, _, err := t.asked.checkNewKeys(result.Replay); err != nil {
 			return fmt.Errorf("%w: %w", errNewKeys, err)
 		}
@@ -249,6 +270,7 @@ func (t *trial) follow(ctx context.Context) error {
 	if refusal := result.Findings.Refusal; refusal.IsOfRuling() {
 		return refusal
 	}
+	t.held.seed.prepareFiles(ctx, a.Chain, result)
 	return t.held.seed.written()
 }
 
