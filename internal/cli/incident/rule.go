@@ -68,6 +68,7 @@ type rulingStep struct {
 	Disputes       disputes.Statements `json:"disputes,omitempty"`
 	Leads          *leads.Leads        `json:"leads"`
 	Claimed        []*claimedLoss      `json:"claimed_since,omitempty"`
+	LaterStarts    []laterStart        `json:"later_starts,omitempty"`
 }
 
 func (f *ruleFlags) run(cmd *cobra.Command, paths []string) error {
@@ -222,6 +223,9 @@ func (f *ruleFlags) followLeads(cmd *cobra.Command, in inquiry, step *rulingStep
 	if err != nil {
 		return nil, err
 	}
+	if step.LaterStarts, err = findLaterStarts(cmd.Context(), in); err != nil {
+		return nil, err
+	}
 	step.Disputes.AddQuestions(found)
 	return found, f.writeQuestions(found)
 }
@@ -236,6 +240,7 @@ func (f *ruleFlags) writeStep(w io.Writer, step *rulingStep) {
 		fmt.Fprintln(w, step.Disputes.Sentence())
 	}
 	fmt.Fprintln(w, step.Step)
+	writeLaterStarts(w, step.LaterStarts)
 	printer := f.printer(step.after, w)
 	printer.Most = f.most(6)
 	step.Leads.WriteSummary(w)

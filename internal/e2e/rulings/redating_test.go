@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -95,6 +97,21 @@ func TestARuleThatWasKilledBetweenItsFilesCanBeRunAgain(t *testing.T) {
 	s.Check(os.Remove(s.ruling))
 	s.must(command...)
 	s.wantStanding(sale, false)
+}
+
+func TestATheftFromEntryZeroIsOfferedTheKeysFirstSignature(t *testing.T) {
+	s := newInquest(t)
+	s.must("audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	rule := func(start string) (offered string, root entry.Hash) {
+		out := s.must("rule", "--dir", s.AuditDir, "--ruling", s.ruling, "--stolen", start)
+		_, offered, _ = strings.Cut(out, "so consider --stolen ")
+		offered, _, _ = strings.Cut(offered, "\n")
+		return offered, site.Must(findings.Read(s.AuditDir)).QuarantineRoot
+	}
+	offered, want := rule(at(s.sellersKey, "0"))
+	if again, got := rule(offered); again != "" || got != want {
+		t.Errorf("with %s the verdicts are the same: %t, and it offers %q", offered, got == want, again)
+	}
 }
 
 func TestAMembersKeyThatNoOrderCouldGiveFencesNothing(t *testing.T) {

@@ -147,6 +147,9 @@ func (b *board) addTimeline(c explain.Case) {
 	add := func(index uint64, when dating.Period, format string, args ...any) {
 		b.Timeline = append(b.Timeline, event{index, cmp.Or(explain.During(when), "undated"), longDigits.ReplaceAllString(fmt.Sprintf(format, args...), "$1…")})
 	}
+	if c.Base != nil {
+		add(c.Base.Size, c.Calendar.When(c.Base.Size), "This check begins. %s", c.DescribeBase())
+	}
 	thefts := slices.Clone(c.Ruling.Stolen)
 	slices.SortStableFunc(thefts, func(x, y rules.Theft) int { return cmp.Compare(x.From, y.From) })
 	for i, theft := range thefts {
