@@ -21,7 +21,6 @@ import (
 	"meridian.example/cadastre/internal/node/mirror/basekeep"
 	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/internal/store/basestore"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -68,11 +67,6 @@ func newestMirrors(cmd *cobra.Command) (m publishing.Mirrors, err error) {
 	return m, err
 }
 
-// knownBases is for a chain that the witnesses have just shown to be the newest, and only to be printed.
-func knownBases(chain *trust.Chain, vouches []*trust.Vouch) []trust.KnownBase {
-	return chain.Bases(vouches, trust.NewestToSigners(chain.Current()), rules.Ruling{})
-}
-
 func listBases(cmd *cobra.Command, mirrors publishing.Mirrors) ([]listedBase, error) {
 	vouches, err := mirrors.Vouches(cmd.Context())
 	if err != nil {
@@ -80,7 +74,7 @@ func listBases(cmd *cobra.Command, mirrors publishing.Mirrors) ([]listedBase, er
 	}
 	supplies, err := mirrors.Supplies(cmd.Context(), basekeep.Vouched(mirrors.Chain, vouches))
 	rows := []listedBase{}
-	for _, b := range knownBases(mirrors.Chain, vouches) {
+	for _, b := range sitting.Known(mirrors.Chain, vouches) {
 		row := listedBase{b, publishing.Supply{Mirrors: []string{}}}
 		if b.Vouched {
 			row.Supply = supplies[b.BaseID]

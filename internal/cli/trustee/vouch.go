@@ -222,7 +222,7 @@ func (f *vouchFlags) sign(cmd *cobra.Command, result *sittingResult, vouches []*
 
 // standingOf says who has signed each of the bases that a sitting computed.
 func standingOf(chain *trust.Chain, mine, known []*trust.Vouch) []trust.KnownBase {
-	all, standing := knownBases(chain, slices.Concat(mine, known)), []trust.KnownBase{}
+	all, standing := sitting.Known(chain, slices.Concat(mine, known)), []trust.KnownBase{}
 	for _, v := range mine {
 		b := trust.KnownBase{SignedBase: trust.SignedBase{BaseID: v.Base, Epoch: v.Epoch, Signers: []string{}}}
 		if i := slices.IndexFunc(all, func(k trust.KnownBase) bool { return k.BaseID == v.Base }); i >= 0 {

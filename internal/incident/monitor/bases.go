@@ -21,8 +21,10 @@ import (
 const (
 	// outboxDir has the pieces of bases until the mirrors have taken them.
 	outboxDir = "bases-to-send"
-	// askMirrorsEvery is how often they are asked what they want. After a failure it is retryAfter, since a try may replay the log.
-	askMirrorsEvery, retryAfter = 20 * time.Second, time.Hour
+	// askMirrorsEvery is how often they are asked what they want.
+	askMirrorsEvery = 20 * time.Second
+	// The wait before one base is made again doubles, since that may replay the log, and a mirror may only say that it lacks it.
+	firstRetry, lastRetry = time.Minute, 24 * time.Hour
 )
 
 // A supplier makes the vouched bases whose pieces the mirrors lack, and sends them. It signs nothing, and
@@ -33,13 +35,18 @@ type supplier struct {
 	outbox  basestore.Folder
 	askAt   time.Time
 	needs   publishing.Needs
-	// made has what the replay gave at each size, and unlike the vouched bases that it did not give.
-	made   map[uint64]trust.BaseID
-	unlike map[trust.BaseID]bool
+	tried   map[trust.BaseID]attempt
+	// made has what the replay gave at each size.
+	made map[uint64]trust.BaseID
+}
+
+type attempt struct {
+	at   time.Time
+	wait time.Duration
 }
 
 func newSupplier(a *audit.Auditor, log *progress.Log) *supplier {
-	return &supplier{auditor: a, log: log, outbox: basestore.Folder(filepath.Join(a.Dir, outboxDir)), unlike: map[trust.BaseID]bool{}}
+	return &supplier{auditor: a, log: log, outbox: basestore.Folder(filepath.Join(a.Dir, outboxDir)), tried: map[trust.BaseID]attempt{}}
 }
 
 // isWanted asks the mirrors, if that is due, and reports whether there is work for supply.
@@ -56,8 +63,11 @@ func (s *supplier) isWanted(ctx context.Context) bool {
 	// The mirrors also want the head of a record that has yet to open, which no audit here can give.
 	known := chain.Bases(s.needs.Vouches, trust.NewestToSigners(chain.Current()), rules.Ruling{})
 	s.needs.Wanted = slices.DeleteFunc(s.needs.Wanted, func(id trust.BaseID) bool {
-		return s.unlike[id] || !slices.ContainsFunc(known, func(k trust.KnownBase) bool { return k.BaseID == id && k.Vouched })
+		return time.Since(s.tried[id].at) < s.tried[id].wait || !slices.ContainsFunc(known, func(k trust.KnownBase) bool { return k.BaseID == id && k.Vouched })
 	})
+	for _, id := range s.needs.Wanted {
+		s.tried[id] = attempt{time.Now(), min(max(firstRetry, 2*s.tried[id].wait), lastRetry)}
+	}
 	return len(s.needs.Wanted) > 0
 }
 
@@ -73,8 +83,7 @@ func (s *supplier) supply(ctx context.Context, r *audit.Result) {
 		return
 	}
 	if err := errors.Join(s.makeAndSend(ctx, r, needs), os.RemoveAll(string(s.outbox))); err != nil && ctx.Err() == nil {
-		s.log.Printf("WARNING: the mirrors still lack the pieces of a vouched base; trying again in an hour: %v", err)
-		s.askAt = time.Now().Add(retryAfter)
+		s.log.Printf("WARNING: the mirrors still lack the pieces of a vouched base; trying again later: %v", err)
 	}
 }
 
@@ -89,7 +98,6 @@ func (s *supplier) makeAndSend(ctx context.Context, r *audit.Result, needs publi
 	}
 	for _, id := range needs.Wanted {
 		if s.made[id.Size] != id {
-			s.unlike[id] = true
 			s.log.Printf("WARNING: the log does not give the base %.16s that trustees vouched for at entry %d, so it is not sent: run `cadastre audit`", id.Digest, id.Size)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/node/mirror/basekeep"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -14,10 +15,15 @@ import (
 // mostHeld is how many bases' pieces a sitting keeps: 9 GB at 4 million records. Only a first sitting makes more.
 const mostHeld = 16
 
+// Known lists the bases that trustees have signed, in a chain that the witnesses have just shown to be the newest.
+func Known(chain *trust.Chain, vouches []*trust.Vouch) []trust.KnownBase {
+	return chain.Bases(vouches, trust.NewestToSigners(chain.Current()), rules.Ruling{})
+}
+
 // sizesToCompute returns, in order, the sizes up to head at which a sitting makes a base if its replay passes them.
 //
 // Of each trustee it takes one proposal, the largest size that they have signed, so a hostile one can add only one
-// base to the work. A vouched base is passed only if it cannot be started from, and making it mends that.
+// base to the work. A replay passes a vouched base if it cannot start there, or is told not to. Making it then mends or checks it.
 func sizesToCompute(chain *trust.Chain, known []*trust.Vouch, head uint64) []uint64 {
 	sizes, proposals := []uint64{head}, map[sig.PublicKey]uint64{}
 	for size := uint64(bases.Stride); size < head; size += bases.Stride {
@@ -33,8 +39,10 @@ func sizesToCompute(chain *trust.Chain, known []*trust.Vouch, head uint64) []uin
 	for _, size := range proposals {
 		sizes = append(sizes, size)
 	}
-	if vouched := slices.DeleteFunc(basekeep.Vouched(chain, known), func(id trust.BaseID) bool { return id.Size > head }); len(vouched) > 0 {
-		sizes = append(sizes, vouched[len(vouched)-1].Size)
+	for _, b := range Known(chain, known) {
+		if b.Vouched && b.Size <= head {
+			sizes = append(sizes, b.Size)
+		}
 	}
 	slices.Sort(sizes)
 	return slices.Compact(sizes)
@@ -48,8 +56,7 @@ func sizesToHold(sizes []uint64, oldUpTo uint64) []uint64 {
 
 // A Dispute is some trustees' vouch for another base than this machine computed for that size.
 type Dispute struct {
-	trust.BaseID
-	Signers []string `json:"signers"`
+	trust.SignedBase
 	// Computed is this machine's digest.
 	Computed trust.Hash `json:"computed"`
 }
@@ -60,16 +67,11 @@ func (d Dispute) String() string {
 
 // Disputes returns those among known, given the vouches that this machine computed.
 func Disputes(chain *trust.Chain, mine, known []*trust.Vouch) (found []Dispute) {
-	for _, theirs := range chain.GoodVouches(known) {
-		i := slices.IndexFunc(mine, func(v *trust.Vouch) bool { return v.Base.Size == theirs.Base.Size })
-		if i < 0 || mine[i].Base == theirs.Base {
-			continue
+	for _, theirs := range Known(chain, known) {
+		i := slices.IndexFunc(mine, func(v *trust.Vouch) bool { return v.Base.Size == theirs.Size })
+		if i >= 0 && mine[i].Base != theirs.BaseID {
+			found = append(found, Dispute{theirs.SignedBase, mine[i].Base.Digest})
 		}
-		d := Dispute{BaseID: theirs.Base, Computed: mine[i].Base.Digest}
-		for _, t := range chain.Current().Config.Signers(theirs) {
-			d.Signers = append(d.Signers, t.Name)
-		}
-		found = append(found, d)
 	}
 	return found
 }

@@ -40,6 +40,9 @@ func Sit(ctx context.Context, a *audit.Auditor, known []*trust.Vouch) (*Sitting,
 	if err != nil {
 		return nil, err
 	}
+	if a.Bases == nil { // What was computed before may rest on a base.
+		clear(d.computed)
+	}
 	d.makeRoom(known, sizesToHold(sizes, basekeep.OldUpTo(ctx, a.Client, a.Chain, sizes)))
 	a.Passes, a.Taker = slices.DeleteFunc(slices.Clone(sizes), d.isDone), d
 	r, err := a.CatchUpTo(ctx, s)

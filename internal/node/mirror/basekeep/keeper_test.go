@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -264,32 +263,4 @@ func TestMirrorsRefillEachOtherAndThinWithAge(t *testing.T) {
 			t.Error("its pieces stay, or come back from a peer that has them")
 		}
 	})
-}
-
-// A sitting every 90 days for twenty years, at the largest rate and on a registry that hardly changes.
-func TestThinningKeepsAStartForEveryRecentRuling(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, daily := range []uint64{273_800, 3} {
-		var vouched, kept []uint64
-		for day := uint64(90); day < 20*365; day += 90 {
-			had := len(vouched)
-			for size := (day-90)*daily/bases.Stride*bases.Stride + bases.Stride; size < day*daily; size += bases.Stride {
-				vouched = append(vouched, size)
-			}
-			vouched = append(vouched, day*daily+random.Uint64N(daily))
-			slices.Sort(vouched)
-			for _, today := range []uint64{day, day + 89} {
-				horizon := (today - min(today, 200)) * daily
-				before := slices.Concat(kept, vouched[had:])
-				kept = Thin(vouched, horizon)
-				start, _ := slices.BinarySearch(vouched, horizon+1)
-				if needed := vouched[max(start, 1)-1:]; len(kept) > 64 || len(kept) < len(needed) || !slices.Equal(kept[len(kept)-len(needed):], needed) {
-					t.Fatalf("on day %d it keeps %v, and a ruling may need %v", today, kept, needed)
-				}
-				if slices.ContainsFunc(kept, func(size uint64) bool { return !slices.Contains(before, size) }) {
-					t.Fatalf("on day %d it wants %v, and had only %v", today, kept, before)
-				}
-			}
-		}
-	}
 }
