@@ -167,7 +167,7 @@ func deliver(cmd *cobra.Command, mirrors publishing.Mirrors, dir string, folders
 	return d, needs.Vouches, nil
 }
 
-func (d delivery) write(w io.Writer) {
+func (d delivery) writeUploaded(w io.Writer) {
 	if len(d.Uploaded) > 0 {
 		fmt.Fprintf(w, "The mirrors now have the pieces of the base at entry %s.\n", sizesInWords(d.Uploaded))
 	}

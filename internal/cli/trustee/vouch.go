@@ -258,7 +258,7 @@ func (f *vouchFlags) writeResult(cmd *cobra.Command, w io.Writer, r *sittingResu
 	case !slices.ContainsFunc(r.Bases, func(b trust.KnownBase) bool { return b.Vouched }):
 		fmt.Fprintln(w, "Published. Ask the next trustee to sit: each must start after the one before has finished.")
 	}
-	r.delivery.write(w)
+	r.writeUploaded(w)
 }
 
 // found returns the sitting's alarms as an error, or nil.
