@@ -165,7 +165,7 @@ func TestThreeSittingsInTurnGiveABaseThatLaterOnesStartFrom(t *testing.T) {
 	b.sit(0, 0, "--dir", own)
 	b.newestIs(second.Size, 0, 1, 2)
 	audited := t.TempDir()
-	b.run(0, "audit", "--dir", audited)
+	b.JSON(0, "audit", "--trust", b.Trust, "--dir", audited)
 	fourth := b.sit(0, 3, "--dir", audited)
 	b.startsAt(fourth, second.Size)
 	b.newestIs(third.Size, 0, 2, 3)
@@ -205,7 +205,7 @@ func TestTheMonitorSendsABaseThatItHasLongPassed(t *testing.T) {
 	size := b.sitInTurn("--out", folder)
 	b.grow()
 	dir := t.TempDir()
-	b.run(0, "audit", "--dir", dir)
+	b.JSON(0, "audit", "--trust", b.Trust, "--dir", dir)
 	b.run(0, "bases", "publish", folder)
 	monitor := b.Command("audit", "--follow", "--trust", b.Trust, "--dir", dir)
 	says := bufio.NewReader(site.Must(monitor.StderrPipe()))
@@ -254,12 +254,12 @@ func TestAForgeryIsNotLaunderedAndTheRecoveryVouchesForItsHead(t *testing.T) {
 	b.newestIs(size, 0, 1, 2)
 	_, head := b.forge("192.0.2.0/24")
 
-	recovery := []string{"recover", "--dir", b.AuditDir, "--log-key", b.NewLogKey, "--pool-key", b.NewPoolKey}
-	b.run(3, recovery...)
+	recovery := []string{"recover", "--trust", b.Trust, "--dir", b.AuditDir, "--log-key", b.NewLogKey, "--pool-key", b.NewPoolKey}
+	b.JSON(3, recovery...)
 	for _, key := range b.Keys.Trustees[:3] {
 		b.run(0, "trustee", "sign", filepath.Join(b.AuditDir, "fence"), "--key", key, "--yes")
 	}
-	b.run(3, recovery...)
+	b.JSON(3, recovery...)
 	record, offline, stick := filepath.Join(b.AuditDir, "record"), t.TempDir(), t.TempDir()
 	for _, key := range b.Keys.Trustees[:2] {
 		b.startsAt(b.run(0, "trustee", "check", record, "--key", key, "--yes"), size)
@@ -267,7 +267,7 @@ func TestAForgeryIsNotLaunderedAndTheRecoveryVouchesForItsHead(t *testing.T) {
 	b.run(0, "trustee", "check", record, "--dir", offline)
 	b.run(0, "trustee", "sign", record, "--key", b.Keys.Trustees[2], "--yes")
 	b.run(0, "bases", "sign", filepath.Join(offline, sitting.ComputedFile), "--key", b.Keys.Trustees[2], "--out", stick, "--yes")
-	b.run(0, recovery...)
+	b.JSON(0, recovery...)
 	b.Serve()
 	if slices.ContainsFunc(b.vouched(), func(r row) bool { return r.Size == head }) {
 		t.Fatal("a signature on the record counts as a vouch")
