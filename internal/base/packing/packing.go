@@ -26,7 +26,24 @@ var (
 // Pack returns plain compressed, in buf's memory if that is enough.
 func Pack(buf, plain []byte) []byte { return encoder().EncodeAll(plain, buf[:0]) }
 
-// Unpack undoes Pack, in buf's memory if that is enough. It refuses more than limit bytes.
+// A tight encoder has tables of some 40 MB, so none is kept for long.
+var tightEncoders = sync.Pool{New: func() any {
+	z, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithEncoderCRC(false),
+		zstd.WithSingleSegment(true), zstd.WithZeroFrames(true), zstd.WithWindowSize(4<<20), zstd.WithEncoderConcurrency(1))
+	return z
+}}
+
+// PackTight is Pack for a slow link. A state takes a seventh fewer bytes, and twelve times as long. See journal/sittings.md.
+func PackTight(plain []byte) []byte {
+	if len(plain) < 256<<10 { // Clearing the tables would cost more than the bytes.
+		return Pack(nil, plain)
+	}
+	z := tightEncoders.Get().(*zstd.Encoder)
+	defer tightEncoders.Put(z)
+	return z.EncodeAll(plain, nil)
+}
+
+// Unpack undoes Pack or PackTight, in buf's memory if that is enough. It refuses more than limit bytes.
 func Unpack(buf, packed []byte, limit int) ([]byte, error) {
 	var header zstd.Header
 	if err := header.Decode(packed); err != nil {

@@ -35,6 +35,7 @@ type supplier struct {
 	outbox  basestore.Folder
 	askAt   time.Time
 	needs   publishing.Needs
+	seen    map[trust.BaseID]bool
 	tried   map[trust.BaseID]attempt
 	// made has what the replay gave at each size.
 	made map[uint64]trust.BaseID
@@ -46,10 +47,13 @@ type attempt struct {
 }
 
 func newSupplier(a *audit.Auditor, log *progress.Log) *supplier {
-	return &supplier{auditor: a, log: log, outbox: basestore.Folder(filepath.Join(a.Dir, outboxDir)), tried: map[trust.BaseID]attempt{}}
+	return &supplier{
+		auditor: a, log: log, outbox: basestore.Folder(filepath.Join(a.Dir, outboxDir)),
+		seen: map[trust.BaseID]bool{}, tried: map[trust.BaseID]attempt{},
+	}
 }
 
-// isWanted asks the mirrors, if that is due, and reports whether there is work for supply.
+// isWanted asks the mirrors, if that is due, and reports whether an audit is: for supply, or to compare a base that is newly vouched.
 func (s *supplier) isWanted(ctx context.Context) bool {
 	if time.Now().Before(s.askAt) {
 		return false
@@ -68,7 +72,13 @@ func (s *supplier) isWanted(ctx context.Context) bool {
 	for _, id := range s.needs.Wanted {
 		s.tried[id] = attempt{time.Now(), min(max(firstRetry, 2*s.tried[id].wait), lastRetry)}
 	}
-	return len(s.needs.Wanted) > 0
+	isNew := false
+	for _, k := range known {
+		if k.Vouched && !s.seen[k.BaseID] {
+			s.seen[k.BaseID], isNew = true, true
+		}
+	}
+	return isNew || len(s.needs.Wanted) > 0
 }
 
 // supply meets the needs that lie within a finished audit.

@@ -189,36 +189,41 @@ func (f Folder) PiecePath(hash trust.Hash) string { return f.path(piecesDir, has
 // Piece returns a piece's plain bytes. The error is fs.ErrNotExist if the folder
 // lacks it. A damaged file gives ErrFalse, and is deleted so that it counts as lacking.
 func (f Folder) Piece(p bases.Piece) ([]byte, error) {
-	_, plain, err := f.read(p)
-	return plain, err
-}
-
-// Packed is Piece, but returns the compressed bytes.
-func (f Folder) Packed(p bases.Piece) ([]byte, error) {
-	packed, _, err := f.read(p)
-	return packed, err
-}
-
-func (f Folder) read(p bases.Piece) (packed, plain []byte, err error) {
 	path := f.PiecePath(p.Hash)
 	file, _, err := durable.OpenRegular(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer file.Close()
-	if packed, err = readAtMost(file, MaxPacked); err != nil {
-		return nil, nil, err
+	packed, err := readAtMost(file, MaxPacked)
+	if err != nil {
+		return nil, err
 	}
-	if plain, err = Unpack(p, packed); err != nil {
-		return nil, nil, errors.Join(fmt.Errorf("%s: %w", f, err), os.Remove(path))
+	plain, err := Unpack(p, packed)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", f, err), os.Remove(path))
 	}
-	return packed, plain, nil
+	return plain, nil
+}
+
+// Packed is Piece, compressed for a slow link.
+func (f Folder) Packed(p bases.Piece) ([]byte, error) {
+	plain, err := f.Piece(p)
+	if err != nil {
+		return nil, err
+	}
+	return packing.PackTight(plain), nil
 }
 
 // PutPiece stores a piece's plain bytes, which the caller has made or checked. It compresses them
 // itself: another's compressed bytes may be padded, or carry anything in a frame that a reader skips.
 func (f Folder) PutPiece(p bases.Piece, plain []byte) error {
 	return f.write(piecesDir, p.Hash.String(), packing.Pack(nil, plain))
+}
+
+// PutPieceToServe is PutPiece for a folder whose files cross slow links as they are.
+func (f Folder) PutPieceToServe(p bases.Piece, plain []byte) error {
+	return f.write(piecesDir, p.Hash.String(), packing.PackTight(plain))
 }
 
 // Has reports whether the folder has a file for a piece. It does not read it.

@@ -192,7 +192,7 @@ func (k *Keeper) addPiece(p bases.Piece, plain []byte) error {
 		return err
 	}
 	defer k.wake() // A peer is likely being sent the next.
-	return k.folder.PutPiece(p, plain)
+	return k.folder.PutPieceToServe(p, plain)
 }
 
 func (k *Keeper) checkRoom() error {
