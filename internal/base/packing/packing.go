@@ -59,3 +59,24 @@ func Unpack(buf, packed []byte, limit int) ([]byte, error) {
 	}
 	return plain, err
 }
+
+// IsOneFrame reports whether packed is one frame of data, and nothing more. A decoder passes over
+// skippable frames, which may hold anything. See RFC 8878, section 3.1.1.
+func IsOneFrame(packed []byte) bool {
+	var header zstd.Header
+	if header.Decode(packed) != nil || header.Skippable || header.HasCheckSum {
+		return false
+	}
+	const headerBytes, runLength = 3, 1
+	for at := header.HeaderSize; at+headerBytes <= len(packed); {
+		block := int(packed[at]) | int(packed[at+1])<<8 | int(packed[at+2])<<16
+		size := block >> 3
+		if block>>1&3 == runLength {
+			size = 1
+		}
+		if at += headerBytes + size; block&1 == 1 {
+			return at == len(packed)
+		}
+	}
+	return false
+}

@@ -215,15 +215,22 @@ func (f Folder) Packed(p bases.Piece) ([]byte, error) {
 	return packing.PackTight(plain), nil
 }
 
-// PutPiece stores a piece's plain bytes, which the caller has made or checked. It compresses them
-// itself: another's compressed bytes may be padded, or carry anything in a frame that a reader skips.
+// PutPiece stores a piece's plain bytes, which the caller has made or checked.
 func (f Folder) PutPiece(p bases.Piece, plain []byte) error {
 	return f.write(piecesDir, p.Hash.String(), packing.Pack(nil, plain))
 }
 
-// PutPieceToServe is PutPiece for a folder whose files cross slow links as they are.
-func (f Folder) PutPieceToServe(p bases.Piece, plain []byte) error {
-	return f.write(piecesDir, p.Hash.String(), packing.PackTight(plain))
+// PutPacked checks and stores a piece that another has compressed. It keeps those
+// bytes only if they are fewer than its own, and carry nothing but the piece.
+func (f Folder) PutPacked(p bases.Piece, packed []byte) error {
+	plain, err := Unpack(p, packed)
+	if err != nil {
+		return err
+	}
+	if own := packing.Pack(nil, plain); len(own) <= len(packed) || !packing.IsOneFrame(packed) {
+		packed = own
+	}
+	return f.write(piecesDir, p.Hash.String(), packed)
 }
 
 // Has reports whether the folder has a file for a piece. It does not read it.

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +36,27 @@ func TestADamagedPieceCountsAsLacking(t *testing.T) {
 	}
 	if lacking := folder.Lacks(b); !slices.Equal(lacking, b.Pieces[1:2]) {
 		t.Fatalf("it lacks %v", lacking)
+	}
+}
+
+func TestTighterBytesAreKeptOnlyIfTheyCarryNothingElse(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	plain := make([]byte, 300<<10) // which makes blocks of one repeated byte
+	for len(plain) < 600<<10 {
+		plain = fmt.Appendf(plain, "netname=NET-%d country=%d ", random.IntN(300), random.IntN(30))
+	}
+	p := bases.Piece{Length: len(plain), Hash: sha256.Sum256(plain)}
+	quick, tight := packing.Pack(nil, plain), packing.PackTight(plain)
+	skipped := []byte("\x50\x2a\x4d\x18\x05\x00\x00\x00hello") // a frame that decoders pass over
+	if len(tight)+len(skipped) >= len(quick) {
+		t.Fatalf("tightly it takes %d bytes, and quickly %d", len(tight), len(quick))
+	}
+	for i, c := range []struct{ sent, want []byte }{{tight, tight}, {slices.Concat(tight, skipped), quick}} {
+		folder := basestore.Folder(t.TempDir())
+		err := folder.PutPacked(p, c.sent)
+		if stored, _ := os.ReadFile(folder.PiecePath(p.Hash)); err != nil || !bytes.Equal(stored, c.want) {
+			t.Errorf("case %d: it stores %d bytes, and not %d: %v", i, len(stored), len(c.want), err)
+		}
 	}
 }
 
@@ -90,6 +113,9 @@ func FuzzUnpack(f *testing.F) {
 	f.Add(slices.Concat(good, unsized.Bytes()))
 	f.Add(packing.Pack(nil, make([]byte, 16<<20)))
 	f.Fuzz(func(t *testing.T, packed []byte) {
+		if packing.IsOneFrame(packed) && packing.IsOneFrame(slices.Concat(packed, good)) {
+			t.Fatal("two frames pass for one")
+		}
 		got, err := basestore.Unpack(p, packed)
 		if err == nil && !bytes.Equal(got, plain) || err != nil && bytes.Equal(packed, good) {
 			t.Fatalf("%d bytes, %v", len(got), err)

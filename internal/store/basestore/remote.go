@@ -129,11 +129,16 @@ func (r Remote) PieceURL(p bases.Piece) string { return r.url(PiecesPath + p.Has
 
 // Piece returns a piece's plain bytes.
 func (r Remote) Piece(ctx context.Context, p bases.Piece) ([]byte, error) {
-	packed, err := r.get(ctx, PiecesPath+p.Hash.String(), MaxPacked)
+	packed, err := r.Packed(ctx, p)
 	if err != nil {
 		return nil, err
 	}
 	return Unpack(p, packed)
+}
+
+// Packed returns what the mirror sends for a piece, unchecked.
+func (r Remote) Packed(ctx context.Context, p bases.Piece) ([]byte, error) {
+	return r.get(ctx, PiecesPath+p.Hash.String(), MaxPacked)
 }
 
 // PutPacked sends a compressed piece of a base whose description the mirror has.

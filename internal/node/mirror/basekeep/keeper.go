@@ -181,8 +181,8 @@ func (k *Keeper) addBase(b *bases.Base) error {
 	return nil
 }
 
-// addPiece stores a piece that has been checked.
-func (k *Keeper) addPiece(p bases.Piece, plain []byte) error {
+// addPiece fails with basestore.ErrFalse unless packed has the piece.
+func (k *Keeper) addPiece(p bases.Piece, packed []byte) error {
 	k.changing.Lock()
 	defer k.changing.Unlock()
 	if k.folder.Has(p) {
@@ -191,8 +191,11 @@ func (k *Keeper) addPiece(p bases.Piece, plain []byte) error {
 	if err := k.checkRoom(); err != nil {
 		return err
 	}
-	defer k.wake() // A peer is likely being sent the next.
-	return k.folder.PutPieceToServe(p, plain)
+	err := k.folder.PutPacked(p, packed)
+	if err == nil {
+		k.wake() // A peer is likely being sent the next.
+	}
+	return err
 }
 
 func (k *Keeper) checkRoom() error {

@@ -2,6 +2,7 @@ package basekeep
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -101,18 +102,24 @@ func (k *Keeper) copyBase(ctx context.Context, peer basestore.Remote, id trust.B
 	if err := k.checkRoom(); err != nil {
 		return err
 	}
-	absent, unheard := peer.Lacks(ctx, b)
+	absent, err := peer.Lacks(ctx, b)
+	if err != nil {
+		return nil
+	}
 	// Each peer's pieces are taken in another order, so that few come twice.
 	rand.Shuffle(len(wanted), func(i, j int) { wanted[i], wanted[j] = wanted[j], wanted[i] })
 	for _, p := range wanted {
-		if unheard != nil || slices.Contains(absent, p) || k.folder.Has(p) {
+		if slices.Contains(absent, p) || k.folder.Has(p) {
 			continue
 		}
-		var plain []byte
-		if plain, unheard = peer.Piece(ctx, p); unheard == nil {
-			if err := k.addPiece(p, plain); err != nil {
-				return err
-			}
+		packed, err := peer.Packed(ctx, p)
+		if err != nil {
+			return nil
+		}
+		if err := k.addPiece(p, packed); errors.Is(err, basestore.ErrFalse) {
+			return nil
+		} else if err != nil {
+			return err
 		}
 	}
 	return nil

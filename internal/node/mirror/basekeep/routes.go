@@ -1,6 +1,7 @@
 package basekeep
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 
@@ -155,13 +156,10 @@ func (s *server) putPiece(w http.ResponseWriter, r *http.Request) error {
 		return gate.Refuse(http.StatusForbidden, "that is no piece of a base that the mirror keeps: send the vouches and the description first")
 	}
 	return s.take(w, r, basestore.MaxPacked, func(packed []byte) error {
-		if s.folder.Has(p) {
-			return nil
-		}
-		plain, err := basestore.Unpack(p, packed)
-		if err != nil {
+		err := s.addPiece(p, packed)
+		if errors.Is(err, basestore.ErrFalse) {
 			return gate.Refuse(http.StatusBadRequest, "%v", err)
 		}
-		return s.addPiece(p, plain)
+		return err
 	})
 }
