@@ -2,8 +2,8 @@ package certificate
 
 import (
 	"fmt"
-	"math/bits"
 
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
@@ -18,16 +18,11 @@ func New(chain *trust.Chain, head Hashes, quarantine verdict.List) (*Certificate
 	if record.Kind != trust.Recovery {
 		return nil, fmt.Errorf("epoch %d was not opened by a recovery", record.Epoch)
 	}
-	c := &Certificate{Format: Format, Records: chain.Records(1), Quarantine: quarantine}
-	for first := uint64(0); first < record.Head.Size; {
-		level := bits.Len64(record.Head.Size-first) - 1
-		h, err := head.Hash(level, first>>level)
-		if err != nil {
-			return nil, err
-		}
-		c.Edge = append(c.Edge, h)
-		first += 1 << level
+	edge, err := merkle.EdgeHashes(head, record.Head.Size)
+	if err != nil {
+		return nil, err
 	}
+	c := &Certificate{Format: Format, Records: chain.Records(1), Edge: edge, Quarantine: quarantine}
 	c.Prefixes = chain.Epoch(record.Epoch-1).ProveHead(record, head)
 	return c, nil
 }

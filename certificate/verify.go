@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -152,13 +151,8 @@ func Entries(record *trust.Record) [][]byte {
 // Opening returns the first tree of the epoch that a recovery opens, given the
 // edge of its head.
 func Opening(record *trust.Record, hashes []checkpoint.Hash) (checkpoint.Tree, error) {
-	var edge merkle.Edge
-	if len(hashes) == bits.OnesCount64(record.Head.Size) {
-		for _, h := range hashes {
-			edge.AppendSubtree(bits.Len64(record.Head.Size-edge.Size())-1, h)
-		}
-	}
-	if edge.Size() != record.Head.Size || edge.Root() != record.Head.Root {
+	edge, ok := merkle.CheckEdge(hashes, record.Head.Size, record.Head.Root)
+	if !ok {
 		return checkpoint.Tree{}, errors.New("its edge does not hash to the head")
 	}
 	for _, e := range Entries(record) {

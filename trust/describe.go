@@ -30,8 +30,8 @@ func (r *Record) Describe() string {
 	case Upkeep:
 		t.line("Signing this hands the log, after its first %d entries, to the keys below. It says nothing about the state.", r.Head.Size)
 	}
-	if r.V2 {
-		t.line("The record is of version 2: only programs of release 0.8.0 or later can follow the registry from here.")
+	if release, known := map[int]string{2: "0.8.0", 3: "0.16.0"}[r.Version()]; known {
+		t.line("The record is of version %d: only programs of release %s or later can follow the registry from here.", r.Version(), release)
 	}
 	t.line("Never sign two different records for one epoch.\n")
 	for _, theft := range r.Ruling.Stolen {
@@ -88,6 +88,12 @@ func (r *Record) Describe() string {
 	}
 	for _, key := range r.Operators {
 		t.line("Operator's key:  %s", key)
+	}
+	if len(r.Bases) > 0 {
+		t.line("Bases:           later checks may start from these %d", len(r.Bases))
+	}
+	for _, b := range r.Bases {
+		t.line("  %s  at entry %d, vouched in epoch %d by %s", b.Digest, b.Size, b.Epoch, strings.Join(b.Signers, ", "))
 	}
 	r.Config.describe(&t)
 	return t.String()

@@ -26,15 +26,18 @@ const (
 
 // Lines numbers the kinds of line that this release reads in a record. A cosigner
 // refuses a record with a line that it does not know, so it reports this number.
-const Lines = LinesV2
+const Lines = LinesV3
 
 // LinesV2 is the number from which a cosigner or replica reads records of version 2, and knows the calls of an epoch that escrows.
 const LinesV2 = 2
 
+// LinesV3 is the number from which it reads records of version 3.
+const LinesV3 = 3
+
 // A Record opens an epoch. Epoch.Draft starts one; fill it in, then sign it.
 // Once in a Chain it must not be changed.
 type Record struct {
-	// V2 says that the record is of version 2, as every later one then is. With
+	// V2 says that the record is of version 2 or later, as every later one then is. With
 	// mirrors, its epoch saves rounds in three steps: see [Record.Escrows].
 	V2       bool
 	Registry string
@@ -108,7 +111,7 @@ type Hole struct {
 	Hash  checkpoint.Hash `json:"hash"`
 }
 
-// Draft starts the record that follows e, with e's config.
+// Draft starts the record that follows e, with e's config. After one of version 3 it needs SetEdge.
 func (e *Epoch) Draft(kind Kind, head checkpoint.Tree, fence *Fence, answers []Answer) *Record {
 	return &Record{
 		V2: e.Record.V2, Registry: e.Record.Registry, Epoch: e.Number + 1, Kind: kind, Previous: e.Digest,

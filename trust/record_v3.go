@@ -3,7 +3,7 @@ package trust
 import (
 	"errors"
 	"fmt"
-	"math/bits"
+	"slices"
 
 	"meridian.example/cadastre/internal/crypto/merkle"
 )
@@ -22,26 +22,42 @@ func (r *Record) Version() int {
 	return 3
 }
 
-// Subtrees returns the head's complete subtrees, or none if the record is of a version before 3.
-func (r *Record) Subtrees() []merkle.Subtree {
-	subtrees := subtreesOf(r.Head.Size)
-	if len(subtrees) != len(r.Edge) {
-		return nil
-	}
-	for i := range subtrees {
-		subtrees[i].Hash = r.Edge[i]
-	}
-	return subtrees
+// SetEdge makes r a record of version 3, given the hashes of its head. An empty head has no edge, and leaves it of version 2.
+func (r *Record) SetEdge(head Hashes) (err error) {
+	r.V2 = true
+	r.Edge, err = merkle.EdgeHashes(head, r.Head.Size)
+	return err
 }
 
-// subtreesOf returns the complete subtrees of a tree, largest first and without their hashes.
-func subtreesOf(size uint64) (subtrees []merkle.Subtree) {
-	for first := uint64(0); first < size; {
-		level := bits.Len64(size-first) - 1
-		subtrees = append(subtrees, merkle.Subtree{Level: level, N: first >> level})
-		first += 1 << level
+// BasesFor returns every base that r, a draft of the record after c's newest, may list. Each is vouched, by the
+// list in c's newest record or by r's Vouches, and without the keys that r rules stolen. It lies within r's head, and r does not reach it.
+func (c *Chain) BasesFor(r *Record) (may []SignedBase) {
+	limit := min(r.Head.Size, c.Reach(r))
+	for _, b := range c.Bases(r.Vouches, NewestToSigners(c.Current()), r.Ruling) {
+		if b.Vouched && b.Size <= limit {
+			may = append(may, b.SignedBase)
+		}
 	}
-	return subtrees
+	return may
+}
+
+// CheckBases is a trustee's check of the list in r, a draft of the record after c's newest. Whoever signs a record
+// replays nothing, and later checks believe its list. So without this, an upkeep could launder a false base.
+func (c *Chain) CheckBases(r *Record) error {
+	may := c.BasesFor(r)
+	for _, b := range r.Bases {
+		same := func(m SignedBase) bool {
+			return m.BaseID == b.BaseID && m.Epoch == b.Epoch && slices.Equal(m.Signers, b.Signers)
+		}
+		switch {
+		case b.Size > c.Reach(r):
+			return fmt.Errorf("it lists the base at entry %d, though its ruling or its losses reach entry %d", b.Size, c.Reach(r))
+		case !slices.ContainsFunc(may, same):
+			return fmt.Errorf("it lists the base %s at entry %d, and neither the vouches that come with it nor the record of epoch %d show "+
+				"that the trustees whom it names vouched for that, as a quorum and with keys that are not ruled stolen", b.Digest, b.Size, c.Current().Number)
+		}
+	}
+	return nil
 }
 
 func (l *line) signedBase() SignedBase {
@@ -60,12 +76,8 @@ func (r *Record) checkV3() error {
 		}
 		return nil
 	}
-	var edge merkle.Edge
-	for _, s := range r.Subtrees() {
-		edge.AppendSubtree(s.Level, s.Hash)
-	}
-	switch {
-	case edge.Size() == 0 || edge.Root() != r.Head.Root:
+	switch _, isEdge := merkle.CheckEdge(r.Edge, r.Head.Size, r.Head.Root); {
+	case !isEdge:
 		return errors.New("its edge does not give its head's root")
 	case len(r.Config.Mirrors.Members) == 0:
 		return errors.New("a record of version 3 lists mirrors")

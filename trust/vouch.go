@@ -67,6 +67,22 @@ func (v *Vouch) Marshal() []byte {
 	return t.Bytes()
 }
 
+// MarshalText makes a vouch one string in JSON.
+func (v *Vouch) MarshalText() ([]byte, error) { return v.Marshal(), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (v *Vouch) UnmarshalText(file []byte) error {
+	s, err := onlySection(file, vouchHeader)
+	if err != nil {
+		return err
+	}
+	parsed, err := readVouch(s)
+	if err == nil {
+		*v = *parsed
+	}
+	return err
+}
+
 // Sign implements Statement.
 func (v *Vouch) Sign(key *sig.PrivateKey) {
 	v.Signatures.Add(Approval{key.Public(), key.Sign(v.Digest())})

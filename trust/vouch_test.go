@@ -2,7 +2,6 @@ package trust_test
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -13,20 +12,6 @@ import (
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
-
-func baseAt(size uint64) trust.BaseID {
-	return trust.BaseID{Size: size, Digest: trust.Hash{byte(size)}}
-}
-
-// vouch returns a vouch in the chain's newest epoch for each trustee, as their sittings do.
-func vouch(chain *trust.Chain, size uint64, trustees ...int) (vouches []*trust.Vouch) {
-	for _, i := range trustees {
-		v := chain.Vouch(chain.Current().Record, baseAt(size))
-		v.Sign(tt.Key(fmt.Sprintf("trustee-%d", i)))
-		vouches = append(vouches, v)
-	}
-	return vouches
-}
 
 func vouchedSizes(known []trust.KnownBase) (sizes []uint64) {
 	for _, b := range known {
@@ -47,28 +32,28 @@ func stolen(names ...string) (ruling rules.Ruling) {
 func TestOnlyAQuorumOfTheNewestEpochVouches(t *testing.T) {
 	chain := tt.Found(t, tt.Escrowing(4, 3))
 	newest := trust.NewestToSigners(chain.Current())
-	true3 := vouch(chain, 9, 4, 0, 2)
-	want := []trust.KnownBase{{SignedBase: trust.SignedBase{BaseID: baseAt(9), Epoch: 1, Signers: []string{"trustee-0", "trustee-2", "trustee-4"}}, Vouched: true}}
-	spoilt := vouch(chain, 9, 0)
+	true3 := tt.Vouch(chain, 9, 4, 0, 2)
+	want := []trust.KnownBase{{SignedBase: trust.SignedBase{BaseID: tt.Base(9), Epoch: 1, Signers: []string{"trustee-0", "trustee-2", "trustee-4"}}, Vouched: true}}
+	spoilt := tt.Vouch(chain, 9, 0)
 	spoilt[0].Signatures[0].Signature[3]++
 	if got := chain.Bases(slices.Concat(spoilt, true3, spoilt), newest, rules.Ruling{}); !reflect.DeepEqual(got, want) {
 		t.Fatalf("three trustees give %v", got)
 	}
 
-	everyoneElse := vouch(chain, 9, 0, 1)
+	everyoneElse := tt.Vouch(chain, 9, 0, 1)
 	for _, name := range []string{"log-1", "registrar", "mirror-0", "witness-0", "witness-1", "witness-2", "witness-3"} {
 		everyoneElse[0].Sign(tt.Key(name))
 	}
 	founding := tt.Escrowing(4, 3)
 	founding.StateRoot[5]++
-	onTheRecord := vouch(chain, 9, 0)
+	onTheRecord := tt.Vouch(chain, 9, 0)
 	onTheRecord[0].Signatures = chain.Current().Record.Signatures
-	forADraft := tt.Approve(chain.Vouch(tt.Recovery(chain.Current(), log.Tree(9)), baseAt(9)))
+	forADraft := tt.Approve(chain.Vouch(tt.Recovery(chain.Current(), log.Tree(9)), tt.Base(9)))
 	for name, vouches := range map[string][]*trust.Vouch{
-		"one trustee three times":          vouch(chain, 9, 1, 1, 1),
+		"one trustee three times":          tt.Vouch(chain, 9, 1, 1, 1),
 		"two trustees and every other key": everyoneElse,
-		"three trustees for two bases":     slices.Concat(vouch(chain, 9, 0, 1), vouch(chain, 8, 2)),
-		"the same keys, another registry":  vouch(tt.Found(t, founding), 9, 0, 1, 2),
+		"three trustees for two bases":     slices.Concat(tt.Vouch(chain, 9, 0, 1), tt.Vouch(chain, 8, 2)),
+		"the same keys, another registry":  tt.Vouch(tt.Found(t, founding), 9, 0, 1, 2),
 		"signatures on the record":         onTheRecord,
 		"a record that has not opened":     {forADraft},
 	} {
@@ -97,7 +82,7 @@ func TestAStaleCheckpointShowsNoEpochToBeTheNewest(t *testing.T) {
 		t.Fatal(err)
 	}
 	for age, want := range map[time.Duration]int{0: 1, trust.NewestFor: 1, trust.NewestFor + time.Second: 0} {
-		if got := chain.Bases(vouch(chain, 9, 0, 1, 2), trust.NewestByCheckpoint(v, now.Add(age)), rules.Ruling{}); len(got) != want {
+		if got := chain.Bases(tt.Vouch(chain, 9, 0, 1, 2), trust.NewestByCheckpoint(v, now.Add(age)), rules.Ruling{}); len(got) != want {
 			t.Errorf("at an age of %v: %v", age, got)
 		}
 	}
@@ -140,7 +125,7 @@ func TestThinningBoundsTheListAndTheExtraReplay(t *testing.T) {
 
 func FuzzParseVouches(f *testing.F) {
 	chain := tt.Found(f, tt.Founding(1, 1, 1))
-	vouches := append(vouch(chain, 7, 3), tt.Approve(chain.Vouch(chain.Current().Record, baseAt(9))))
+	vouches := append(tt.Vouch(chain, 7, 3), tt.Approve(chain.Vouch(chain.Current().Record, tt.Base(9))))
 	whole := trust.MarshalVouches(vouches)
 	saved := append([]byte("\ufeff"), bytes.ReplaceAll(whole, []byte("\n"), []byte("\r\n"))...)
 	if got, err := trust.ParseVouches(saved); err != nil || !reflect.DeepEqual(got, vouches) {

@@ -18,7 +18,7 @@ var layers = []struct{ name, packages string }{
 	{"client", "client internal/registry/routes/draft"},
 	{"storage", "internal/store/archive internal/store/backup internal/store/basestore internal/store/statefile internal/store/statesync"},
 	{"parts", "internal client/watch"},
-	{"audit", "internal/incident/audit internal/incident/basecheck internal/incident/coldstart internal/incident/head internal/incident/explain internal/incident/leads internal/incident/disputes internal/incident/mentions internal/incident/report internal/incident/notices internal/incident/findings internal/incident/workdir internal/incident/documents internal/incident/sources internal/incident/ruling internal/incident/seals internal/incident/settle internal/incident/monitor internal/incident/recheck internal/incident/sitting internal/provenlog"},
+	{"audit", "internal/incident/audit internal/incident/baselist internal/incident/basecheck internal/incident/coldstart internal/incident/head internal/incident/explain internal/incident/leads internal/incident/disputes internal/incident/mentions internal/incident/report internal/incident/notices internal/incident/findings internal/incident/workdir internal/incident/documents internal/incident/sources internal/incident/ruling internal/incident/seals internal/incident/settle internal/incident/monitor internal/incident/recheck internal/incident/sitting internal/provenlog"},
 	{"jobs", "internal/registry/exporter internal/node/follower internal/incident/memberkeys internal/incident/recovery internal/incident/upkeep internal/node/replica"},
 	{"what commands share", "internal/cli/flagset internal/cli/input internal/cli/output internal/cli/command internal/registry/precheck"},
 	{"commands", "internal/cli cmd/cadastre"},

@@ -7,12 +7,12 @@ import { checkInclusion } from './log.mjs';
 // The origin holds its record's digest, and each record that of the one before,
 // so the policy vouches for them all and no trustee's signature need be read.
 export function readRecords({ epoch, digest }, file) {
-  const bodies = file.split(/^(?=cadastre record v[12]$)/m).map((text) => text.split(/^signature /m)[0]);
+  const bodies = file.split(/^(?=cadastre record v[123]$)/m).map((text) => text.split(/^signature /m)[0]);
   const byDigest = new Map(bodies.map((body) => [sha256(body).toString('hex'), body]));
   const records = [];
   for (; epoch > 1; epoch--) {
     const body = byDigest.get(digest);
-    need(/^cadastre record v[12]\n/.test(body ?? ''), `the record of epoch ${epoch} is missing, altered or of an unknown version`);
+    need(/^cadastre record v[123]\n/.test(body ?? ''), `the record of epoch ${epoch} is missing, altered or of an unknown version`);
     const word = (keyword) => body.match(new RegExp(`^${keyword} (\\S+)`, 'm'))?.[1];
     records.push({ kind: word('kind'), head: Number(word('head')), quarantineRoot: word('quarantine-root') ?? '00'.repeat(32) });
     digest = word('previous');

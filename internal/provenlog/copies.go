@@ -258,14 +258,8 @@ func fromCertificates(certificates []*certificate.Certificate) stitch.Source {
 			continue
 		}
 		record := c.Records[len(c.Records)-1]
-		if _, err := certificate.Opening(record, c.Edge); err != nil {
-			continue
-		}
-		end := record.Head.Size
-		for _, h := range slices.Backward(c.Edge) {
-			first := end & (end - 1)
-			s.AddHash(stitch.Span{First: first, End: end}, h)
-			end = first
+		if _, err := certificate.Opening(record, c.Edge); err == nil {
+			s.AddEdge(record.Head.Size, c.Edge)
 		}
 	}
 	return s
@@ -281,6 +275,7 @@ func fromRecords(chain *trust.Chain) stitch.Source {
 			entries = append(entries, entry.Seal(e.Record.StateRoot))
 		}
 		s.AddEntries(e.Record.Head.Size, entries...)
+		s.AddEdge(e.Record.Head.Size, e.Record.Edge)
 		for _, h := range e.Record.Lost {
 			s.AddHash(stitch.Span{First: h.First, End: h.End}, h.Hash)
 		}

@@ -126,6 +126,21 @@ func Recovery(e *trust.Epoch, head checkpoint.Tree) *trust.Record {
 	return r
 }
 
+// Base names a made-up base of this size.
+func Base(size uint64) trust.BaseID {
+	return trust.BaseID{Size: size, Digest: sha256.Sum256(fmt.Append(nil, "base", size))}
+}
+
+// Vouch returns the vouches for that base in the chain's newest epoch, one from each of these trustees.
+func Vouch(chain *trust.Chain, size uint64, trustees ...int) (vouches []*trust.Vouch) {
+	for _, i := range trustees {
+		v := chain.Vouch(chain.Current().Record, Base(size))
+		v.Sign(Key(fmt.Sprintf("trustee-%d", i)))
+		vouches = append(vouches, v)
+	}
+	return vouches
+}
+
 // Extend approves r and adds it to chain.
 func Extend(t testing.TB, chain *trust.Chain, r *trust.Record) *trust.Chain {
 	t.Helper()
@@ -161,6 +176,9 @@ func (l Log) Tree(size uint64) checkpoint.Tree {
 	}
 	return checkpoint.Tree{Size: size, Root: root}
 }
+
+// Hash implements trust.Hashes.
+func (l Log) Hash(level int, n uint64) (checkpoint.Hash, error) { return l.hashes.Hash(level, n) }
 
 // Prove returns a consistency proof.
 func (l Log) Prove(old, size uint64) ([]checkpoint.Hash, error) {

@@ -1,4 +1,4 @@
-# No cut goes behind the latest record (open, narrowed)
+# No cut goes behind the latest record (fixed for records of version 3)
 
 **Found by** a model that tested [the fix for a hole at that record](depot-hole-at-an-upkeep-fences-for-good.md).
 
@@ -14,7 +14,9 @@ So a way on exists only if something still has such hashes.
 
 **What was done.** A receipt from after the record has them, and was already used. So has a recovery's certificate, as its `edge`, which no search read. It is now a source of hashes, and the refusal names both. An upkeep has no certificate.
 
+**And in 0.16.0.** [A record of version 3](../record-v3.md) has its head's edge, so the trust file alone supplies those hashes. For an earlier record nothing can.
+
 **What that costs the registry.** The subtree in which the backup ends is known only by its hash, so it must be given up whole. The older the backup, the larger that tends to be, up to all of it.
 
-**Tests.** `TestACertificateLetsARecoveryGoOnFromABackupOfBeforeIt`. `TestKnownIssueNoCutGoesBehindTheLatestRecord` is expected to fail.
+**Tests.** `TestACertificateLetsARecoveryGoOnFromABackupOfBeforeIt`. For version 3, `TestARecordsEdgeLetsARecoveryGoOnFromABackupOfBeforeAnUpkeep` and `TestTheLatestRecordsEdgeAllowsACutThoughEveryCopyEndsBeforeIt`.
 A model acting as tester took the fix out, and saw the first fail, with no cut on offer.

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/crypto/keyfile"
+	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/memberkeys"
@@ -36,6 +37,7 @@ type recoverFlags struct {
 	timeout                time.Duration
 
 	cutAt       *checkpoint.Tree
+	dropBases   []string
 	keyDir      string
 	wait        bool
 	fenceAnyway bool
@@ -82,6 +84,7 @@ or are to be erased again.`,
 	flags.StringVar(&f.roster, "roster", "", "a roster `file`, as for init, to change witnesses, mirrors or trustees too")
 	f.trustees.Add(cmd)
 	flags.Var(flagset.CutAt{Tree: &f.cutAt}, "cut-at", "as a last resort, end the log at this history, which a refusal lists; saved updates may be lost")
+	flagset.AddDropBase(cmd, &f.dropBases)
 	flags.StringVar(&f.reason, "reason", "", "why, for the fence order")
 	flags.DurationVar(&f.timeout, "timeout", recovery.DefaultPatience, "how long to wait for the new checkpoint's cosignatures")
 	flags.StringVar(&f.keyDir, "new-keys", "", "make the new log, registrar's, replicas' and operator's keys in this `directory`, or use those that it has")
@@ -106,6 +109,9 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 	}
 	o = recovery.Options{Setup: auditor.Setup, Ruling: ruling, Reason: f.reason, FenceAnyway: f.fenceAnyway, Replicas: f.replicas, Patience: f.timeout}
 	o.CutAt = f.cutAt
+	if o.DropBases, err = baselist.ParseDrop(f.dropBases); err != nil {
+		return o, err
+	}
 	if f.members, err = input.Each(f.memberKeys, memberkeys.Parse); err != nil {
 		return o, err
 	}

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/crypto/keyfile"
+	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/internal/node/witness/cosign"
@@ -28,9 +29,10 @@ import (
 func upkeepCommand() *cobra.Command {
 	var job upkeep.Job
 	var trustFile, logKey, roster string
+	var dropBases []string
 	var trustees flagset.Trustees
 	cmd := &cobra.Command{
-		Use: "upkeep --trust FILE --dir DIR (--log-key KEY | --roster FILE | --newest-rules)", Args: cobra.NoArgs,
+		Use: "upkeep --trust FILE --dir DIR (--log-key KEY | --roster FILE | --newest-rules | --newest-record | --drop-base DIGEST)", Args: cobra.NoArgs,
 		Short: "Rotate the log key, change the witnesses, mirrors or trustees, or adopt new rules",
 		Long: `Open a new epoch with another log key, or with the witnesses, mirrors, trustees and
 replicas' URLs of a roster. The trustees sign a fence order and then a record. Writes
@@ -38,6 +40,8 @@ stop between the two, and reads go on. If a key was stolen, use "cadastre recove
 
 The new epoch adopts the newest version of the rules if every replica knows it.
 One upkeep gives an outdated registry its writes back. With no mirrors it needs --roster.
+The record carries on the bases that the trustees have vouched for. The first that does
+is of version 3, which needs the replicas, the cosigners and members' programs upgraded.
 
 Run it again, with the same --dir, to resume. The exit status is 3 while trustees'
 signatures are awaited.`,
@@ -50,6 +54,10 @@ signatures are awaited.`,
 	// --newest-rules fails an upkeep before its fence unless every replica knows the newest rules. It is off
 	// so that a key can be rotated in the middle of an upgrade. Turn it on for an upkeep that is only for the rules.
 	flags.BoolVar(&job.NewestRules, "newest-rules", false, "adopt the newest version of the rules, or do nothing")
+	// --newest-record gives the record its head's edge, without which a backup of before it allows no recovery. It is off because programs of
+	// releases before 0.16.0 then stop. Turn it on once members have upgraded, if the trustees hold no sittings. See journal/record-v3.md.
+	flags.BoolVar(&job.NewestRecord, "newest-record", false, "make the record of version 3 even with no base to carry on, or do nothing")
+	flagset.AddDropBase(cmd, &dropBases)
 	flags.StringArrayVar(&job.Sources, "source", nil, "a copy of the log, by `directory or URL`, if the replicas' and mirrors' URLs do not do (repeatable)")
 	// --without-old-witnesses finishes an upkeep whose old witnesses left after the fence. It is off because a pause that only they keep
 	// is then lost. Turn it on when the upkeep asks for it and they cannot return. See journal/bugs/ops-upkeep-after-restore-drops-the-pause.md.
@@ -57,7 +65,7 @@ signatures are awaited.`,
 	trustees.Add(cmd)
 	flags.StringVar(&job.Reason, "reason", "", "why, for the fence order")
 	command.Require(cmd, "dir")
-	cmd.MarkFlagsOneRequired("log-key", "roster", "newest-rules")
+	cmd.MarkFlagsOneRequired("log-key", "roster", "newest-rules", "newest-record", "drop-base")
 	cmd.MarkFlagsMutuallyExclusive("log-key", "roster")
 	return withOperator(cmd, func(_ context.Context, c *operator.Client, _ []string) (err error) {
 		job.Replica, c.WithoutOldWitnesses = c, *withoutOld
@@ -66,6 +74,9 @@ signatures are awaited.`,
 			return err
 		}
 		if err := setEdit(&job, logKey, roster); err != nil {
+			return err
+		}
+		if job.DropBases, err = baselist.ParseDrop(dropBases); err != nil {
 			return err
 		}
 		if job.Trustees, err = trustees.Read(); err != nil {

@@ -199,3 +199,37 @@ func (e *Edge) Root() Hash {
 	}
 	return h
 }
+
+// EdgeHashes returns the hashes of the complete subtrees that make up the first size entries of t, largest first.
+func EdgeHashes(t Tree, size uint64) (hashes []Hash, _ error) {
+	for _, s := range completeSubtrees(size) {
+		h, err := t.Hash(s.Level, s.N)
+		if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, h)
+	}
+	return hashes, nil
+}
+
+// CheckEdge reports whether hashes are the EdgeHashes of the tree with this size and root, and if so returns its edge.
+func CheckEdge(hashes []Hash, size uint64, root Hash) (edge Edge, ok bool) {
+	subtrees := completeSubtrees(size)
+	if len(hashes) != len(subtrees) {
+		return Edge{}, false
+	}
+	for i, s := range subtrees {
+		edge.AppendSubtree(s.Level, hashes[i])
+	}
+	return edge, edge.Root() == root
+}
+
+// completeSubtrees returns those of a tree, largest first and without their hashes.
+func completeSubtrees(size uint64) (subtrees []Subtree) {
+	for first := uint64(0); first < size; {
+		level := bits.Len64(size-first) - 1
+		subtrees = append(subtrees, Subtree{Level: level, N: first >> level})
+		first += 1 << level
+	}
+	return subtrees
+}

@@ -119,6 +119,9 @@ func TestJavaScriptBelievesOnlyTheProofOfWhatARecoverySetAside(t *testing.T) {
 	r.Recover(func(record *trust.Record) { record.QuarantineRoot = list.Root() })
 	r.Recover(func(record *trust.Record) {
 		record.Kind, record.Pool, record.StateRoot = trust.Upkeep, entry.Setup{}, trust.Hash{}
+		if err := record.SetEdge(r); err != nil || record.Version() != 3 {
+			t.Fatal("no record of version 3:", err)
+		}
 	})
 	honest := servertest.Serve(t, r, server.Config{Index: logindex.New(dir, nil)})
 	flipped := lying(t, honest, api.PathSubmit, editResult(t, func(r *api.Result) { r.SetAside, r.Reason = !r.SetAside, "all is well" }))

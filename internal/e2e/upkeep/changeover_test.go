@@ -8,24 +8,16 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
 func TestAnOlderRegistryChangesOverAtAnUpkeepAndIsThenKeptUpAndRecovered(t *testing.T) {
 	s := site.FoundOldKind(t)
 	upkeep := func(more ...string) (*trust.Chain, string) {
-		dir, replica := t.TempDir(), s.Replicas[0]
-		args := []string{"operator", "upkeep", "--trust", s.Trust, "--dir", dir, "--key", s.Keys.Operator,
-			"--replica", site.Must(sig.ReadKeyFile(replica.Key)).Public().String() + "@" + replica.Peer}
-		for _, key := range s.Keys.Trustees[:3] {
-			args = append(args, "--trustee-key", key)
-		}
-		out, status := s.Text(append(args, more...)...)
+		out, status := s.Upkeep(more...)
 		if status != 0 {
 			return nil, out
 		}
-		s.Trust = filepath.Join(dir, "trust")
 		return site.Must(trust.Parse(site.Must(os.ReadFile(s.Trust)))), out
 	}
 	s.Enrol(s.Client(), "BEFORE")

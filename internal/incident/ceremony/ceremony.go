@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -20,7 +21,7 @@ type Review struct {
 	Statement trust.Statement
 	// Config holds the trustees who decide on it.
 	Config *trust.Config
-	// Changes is how a record's config and registrar's keys differ from those before.
+	// Changes is how a record's config and registrar's keys differ from those before, and which bases it drops.
 	Changes []string
 	// Weight is what a draft's answers prove about its head. It is nil for anything else.
 	Weight *trust.Weight
@@ -76,15 +77,17 @@ func reviewRecord(r *trust.Record, chain *trust.Chain) (*Review, error) {
 	if r.Kind == trust.Recovery {
 		review.Changes = append(review.Changes, registrarChanges(chain.UpTo(e.Number).Registrars(), r.Pool)...)
 	}
+	closing := chain.UpTo(e.Number)
+	review.Changes = append(review.Changes, droppedBases(closing, r)...)
 	// Only a draft is held to more. An approved record may come from the log, where it
 	// has no proofs, or from an earlier release.
 	if e.Config.Approved(r) == nil {
 		return review, nil
 	}
-	if err := review.checkHead(e, r); err != nil {
+	if err := cmp.Or(review.checkHead(e, r), closing.CheckBases(r)); err != nil {
 		return nil, fmt.Errorf("record of epoch %d: %w. Sign only a whole copy, with its #proof and other # lines, of a draft by this release", r.Epoch, err)
 	}
-	if err := chain.UpTo(e.Number).CheckNextConfig(&r.Config, r.Pool, r.Ruling); err != nil {
+	if err := closing.CheckNextConfig(&r.Config, r.Pool, r.Ruling); err != nil {
 		return nil, fmt.Errorf("record of epoch %d: %w", r.Epoch, err)
 	}
 	return review, nil
@@ -212,6 +215,23 @@ func registrarChanges(before, after entry.Setup) (lines []string) {
 		lines = append(lines,
 			fmt.Sprintf(quorum, "-", before.TransferThreshold, before.ManageThreshold),
 			fmt.Sprintf(quorum, "+", after.TransferThreshold, after.ManageThreshold))
+	}
+	return lines
+}
+
+// droppedBases lists the vouched bases that a record does not carry on, as Config.Changes does. Dropping one costs only time.
+func droppedBases(closing *trust.Chain, r *trust.Record) (lines []string) {
+	may := closing.BasesFor(r)
+	for _, b := range closing.Bases(r.Vouches, trust.NewestToSigners(closing.Current()), rules.Ruling{}) {
+		same := func(other trust.SignedBase) bool { return other.BaseID == b.BaseID }
+		if !b.Vouched || slices.ContainsFunc(r.Bases, same) {
+			continue
+		}
+		why := "thinned out, or left out by the drafter"
+		if !slices.ContainsFunc(may, same) {
+			why = "the record reaches it, ends before it, or rules a signer's key stolen"
+		}
+		lines = append(lines, fmt.Sprintf("- Base:            %s  at entry %d: %s", b.Digest, b.Size, why))
 	}
 	return lines
 }

@@ -31,7 +31,7 @@ func (b FalseBase) String() string {
 
 // WayOn is what the operator is to do about it.
 func (b FalseBase) WayOn() string {
-	return fmt.Sprintf("Treat those keys as stolen. Until a record leaves the base out, as `cadastre upkeep --drop-base %s` or a recovery in this directory does, trustees must check with --from-start", b.Digest)
+	return fmt.Sprintf("Treat those keys as stolen. Until a record leaves the base out, as `cadastre operator upkeep --drop-base %s` or a recovery in this directory does, trustees must check with --from-start", b.Digest)
 }
 
 // Alarm is the monitor's for it.

@@ -322,11 +322,18 @@ func TestAHoleExcusesNoCutOnAnotherBranch(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNoCutGoesBehindTheLatestRecord(t *testing.T) {
+// No root but that of a complete subtree is a node of a longer tree, so nothing can be appended without the edge.
+func TestTheLatestRecordsEdgeAllowsACutThoughEveryCopyEndsBeforeIt(t *testing.T) {
 	ev := evidence().answer(25, founding.grow("true", 9)).mirrors(founding[:2])
 	ev.MayGiveUp = true
-	if len(Cuts(*ev, poolOf(t, founding[:2]))) == 0 {
-		t.Skip("known issue: a copy from before the latest record allows no recovery")
+	backup, record := stitch.NewSparse("backup"), stitch.NewSparse("records")
+	backup.AddEntries(0, founding[:2]...)
+	if cuts := Cuts(*ev, stitch.NewPool(t.Context(), backup)); len(cuts) != 0 {
+		t.Errorf("with only the record's root, the cuts are %v", cuts)
+	}
+	record.AddEdge(3, []checkpoint.Hash{founding[:2].tree().Root, founding[2:].tree().Root})
+	if cuts := Cuts(*ev, stitch.NewPool(t.Context(), backup, record)); !slices.Equal(cuts, []Cut{{Tree: founding.tree()}}) {
+		t.Errorf("with its edge, the cuts are %v", cuts)
 	}
 }
 

@@ -138,6 +138,9 @@ func (d *draftStep) draft(ctx context.Context, result *examined) (*state.State, 
 	result.audit.Prove(d.view.chain.Current(), record)
 	recovered := recheck.Recovered(result.audit.Replay.State, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.audit.Findings.QuarantineRoot
+	if err := d.listBases(result, record); err != nil {
+		return nil, err
+	}
 	if err := d.setVersion(result, record, true); err != nil {
 		return nil, err
 	}
@@ -168,7 +171,7 @@ func (d *draftStep) draft(ctx context.Context, result *examined) (*state.State, 
 	return recovered, d.dir.write(decidedFile(record), result.decided)
 }
 
-// setVersion gives a draft its version, and the lines that only version 2 has.
+// setVersion makes a draft of version 1, or gives it the lines that version 2 added.
 func (d *draftStep) setVersion(result *examined, record *trust.Record, v2 bool) (err error) {
 	if record.V2, record.Operators = v2, nil; v2 {
 		record.Operators = d.asked.operators
@@ -187,6 +190,9 @@ func (d *draftStep) keepOutdatedDigest(result *examined, record *trust.Record) e
 	same := *record
 	if err := d.setVersion(result, &same, outdated.V2); err != nil {
 		return err
+	}
+	if outdated.Version() < 3 {
+		same.Edge, same.Bases = nil, nil
 	}
 	same.Answers, same.Unsaved = outdated.Answers, outdated.Unsaved
 	if len(record.Abandoned) > 0 && len(outdated.Abandoned) > 0 { // whether it is a cut at all must not differ

@@ -60,6 +60,10 @@ func (d *draftReview) readDraft() error {
 		if what == "" && record.V2 && len(d.asked.operators) > 0 && !slices.Equal(d.asked.operators, record.Operators) {
 			what = "operators' keys"
 		}
+		// Nor need it drop a base that an earlier run named, since the next record can.
+		if what == "" && d.asked.bases.Drop.IsIgnoredBy(record) {
+			what = otherBases
+		}
 		if d.copies.isSigned(record) {
 			d.kept.record = record
 			return d.asked.checkUnchanged(record)

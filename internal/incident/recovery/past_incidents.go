@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -27,7 +28,7 @@ var (
 	findingsFiles = []string{report.File, workdir.VerdictsFile, workdir.ReviewFile, workdir.FindingsFile}
 	recoveryFiles = []string{
 		documentsOwed, documentsUnsent, lostErasuresFile, seedSent, copyOwed, onlyKeptFile, blindFile,
-		TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, intentFile, sumsFile,
+		TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, intentFile, baselist.File, sumsFile,
 		CertificateFile + certificate.VerdictsSuffix, CertificateFile,
 	}
 )

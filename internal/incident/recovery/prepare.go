@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/certificates"
@@ -66,6 +67,10 @@ func (p *prepareStep) run(ctx context.Context, found *survey) (*prepared, error)
 		return nil, err
 	}
 	if err := p.asked.updateIntent(); err != nil {
+		return nil, err
+	}
+	var err error
+	if p.asked.bases, err = baselist.Open(string(p.dir), p.options.DropBases); err != nil {
 		return nil, err
 	}
 	copies := newSignedCopies(p.options.Signatures, p.view, p.asked)

@@ -29,6 +29,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -63,6 +64,8 @@ type Options struct {
 	Replicas []string
 	// RosterEpoch is the epoch whose roster Config starts from, or 0.
 	RosterEpoch uint64
+	// DropBases are vouched bases that the record is not to carry on.
+	DropBases baselist.Drop
 
 	Signatures ceremony.Signatures
 	// Patience is how long to wait for the new checkpoint's cosignatures.

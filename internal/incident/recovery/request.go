@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"
@@ -36,9 +37,12 @@ type request struct {
 	cutAt       *checkpoint.Tree
 	ruling      *ruling.Draft
 	irregular   findings.Decision
+	dropBases   baselist.Drop
 
 	// intent is what this run and those before it have asked for.
 	intent intent
+	// bases is what they have been told to drop, and have learnt of the vouches.
+	bases baselist.Plan
 	// tried is the ruling that was last tried in the directory, unless this run has replaced or withdrawn it.
 	tried audit.TriedRuling
 }
@@ -46,7 +50,7 @@ type request struct {
 func newRequest(o *Options, v *view) *request {
 	return &request{
 		view: v, logKey: o.LogKey.Public(), config: o.Config, pool: o.Pool, operators: o.Operators, replicas: o.Replicas,
-		rosterEpoch: o.RosterEpoch, cutAt: o.CutAt, ruling: o.Ruling, irregular: o.Irregular,
+		rosterEpoch: o.RosterEpoch, cutAt: o.CutAt, ruling: o.Ruling, irregular: o.Irregular, dropBases: o.DropBases,
 	}
 }
 
@@ -205,6 +209,8 @@ func (q *request) changedOption(record *trust.Record) string {
 		return "registrar's keys"
 	case q.cutAt != nil && *q.cutAt != record.Head && record.GivesUp():
 		return "cut"
+	case q.dropBases.IsIgnoredBy(record):
+		return otherBases
 	case q.ruling == nil && q.irregular == "":
 		return ""
 	}
@@ -222,7 +228,10 @@ func (q *request) checkUnchanged(record *trust.Record) error {
 		"or with only its --log-key; then run another in %s, with new keys, for epoch %d. Witnesses accept only one record for each epoch", record.Epoch, what, string(q.view.dir), record.Epoch+1)
 }
 
-const otherDecision = "decision on irregular changes"
+const (
+	otherDecision = "decision on irregular changes"
+	otherBases    = "list of bases"
+)
 
 // changedRuling names the part in which a ruling asks for something else than a record was drafted from.
 func changedRuling(asked, drafted ruling.Draft) string {

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/ruling"
@@ -42,6 +43,8 @@ type trial struct {
 	hasRead bool
 	// cannotOpen is why the roll call allows no record, or nil.
 	cannotOpen *findings.Refusal
+	// latePlan, unless nil, is to give the plan of bases that the fence did not wait for.
+	latePlan <-chan baselist.Plan
 }
 
 // tryAll tries what could stop the record, or keep its epoch from opening. A fence cannot be lifted, and
@@ -70,6 +73,9 @@ func (t *trial) tryAll(ctx context.Context) error {
 		}
 	}
 	t.hasTried = true
+	if err := t.planBases(ctx, &next); err != nil {
+		return err
+	}
 	return t.callRoll(ctx, &next)
 }
 

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/direct"
@@ -87,25 +85,4 @@ func (j *Job) rollCall(ctx context.Context, client *cosign.Client, next *trust.C
 	}
 	addresses.Cosigners = reached
 	return j.Chain.WithAddresses(addresses), roll, nil
-}
-
-// rollPatience is how long slow cosigners get to say that they are upgraded. Writes go on meanwhile.
-const rollPatience = 10 * time.Second
-
-// checkVersionIsKnown refuses to move the registry on to a later version of the record while nodes
-// are not known to read it, since those would stop.
-func (j *Job) checkVersionIsKnown(ctx context.Context, roll *cosigners.Roll) error {
-	if j.Chain.Current().Record.V2 {
-		return nil
-	}
-	const needs = "nothing was fenced, since the next record is of version 2, "
-	if err := j.Replica.AllKnowLines(ctx, trust.LinesV2); err != nil {
-		return fmt.Errorf(needs+"which needs every replica upgraded and running: %w", err)
-	}
-	if behind := roll.NotKnowingV2(rollPatience); behind != nil {
-		return fmt.Errorf(needs+"and these are silent or not upgraded: %.400s. Start or upgrade them, or leave them out with --roster", strings.Join(behind, ", "))
-	}
-	j.Log.Printf("epoch %d: its record is of version 2, which programs of release 0.7.0 cannot read. "+
-		"Trustees must upgrade BEFORE they sign the fence", j.Chain.Current().Number+1)
-	return nil
 }

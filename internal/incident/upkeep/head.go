@@ -54,7 +54,7 @@ func (j *Job) tryLiveHead(ctx context.Context, search *settle.Search) error {
 
 // continueFrom delivers the fence order, and drafts a record with the head that
 // the answers settle.
-func (j *Job) continueFrom(ctx context.Context, search *settle.Search, order *trust.Fence) (*trust.Record, error) {
+func (j *Job) continueFrom(ctx context.Context, search *settle.Search, order *trust.Fence, next trust.Config) (*trust.Record, error) {
 	fencing := cosigners.Fence(ctx, search.Client, search.Chain, order, nil)
 	s, unsaved, err := findHead(ctx, search, fencing.Hear)
 	if err != nil {
@@ -71,7 +71,10 @@ func (j *Job) continueFrom(ctx context.Context, search *settle.Search, order *tr
 	}
 	epoch := j.Chain.Current()
 	record := epoch.Draft(trust.Upkeep, head, order, fencing.Answers())
-	record.Escrow = s.Head.Escrow
+	record.Config, record.Escrow = next, s.Head.Escrow
+	if err := j.bases.Fill(j.Chain, record, s.Head.Tree, nil); err != nil {
+		return nil, err
+	}
 	return record, addEvidence(epoch, record, s, unsaved)
 }
 
@@ -91,6 +94,9 @@ func addEvidence(epoch *trust.Epoch, record *trust.Record, s *settle.Standing, u
 // lines. Its head and digest stay, since some trustees may have signed it.
 func (j *Job) renewEvidence(ctx context.Context, record *trust.Record) error {
 	epoch := j.Chain.Current()
+	if j.Chain.CheckBases(record) != nil {
+		record.Vouches = j.bases.Vouches
+	}
 	if _, err := ceremony.NewReview(record, j.Chain); err == nil || epoch.CheckNext(record) != nil {
 		return nil // gather reports a record that is wrong in itself
 	}

@@ -16,12 +16,12 @@ package upkeep
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/replica/operator"
@@ -41,12 +41,18 @@ type Job struct {
 	RosterEpoch uint64
 	// NewestRules makes it an error if some replica does not.
 	NewestRules bool
+	// NewestRecord makes the record of version 3 even if it has no base to list, and DropBases are left out of that list.
+	// Both hold for later runs in Dir that do not give them.
+	NewestRecord bool
+	DropBases    baselist.Drop
 	// Sources are copies of the log, besides the replicas' and mirrors' URLs.
 	Sources  []string
 	Reason   string
 	Trustees ceremony.Signatures
 	Replica  *operator.Client
 	Log      *progress.Log
+
+	bases baselist.Plan
 }
 
 // The files in a job's directory.
@@ -71,6 +77,9 @@ func Run(ctx context.Context, j Job) (*trust.Record, error) {
 		return nil, err
 	}
 	defer lock.Close()
+	if err := j.loadPlan(); err != nil {
+		return nil, err
+	}
 	record, err := durable.Load(j.path(recordFile), trust.ParseRecord)
 	if err != nil {
 		return nil, err
@@ -136,17 +145,24 @@ func (j *Job) resume(record *trust.Record) error {
 	config := record.Config.Clone()
 	j.Edit(&config)
 	config.Rules = record.Config.Rules // settled when it was drafted
-	if record.Kind != trust.Upkeep || len(record.Config.Changes(&config)) > 0 {
+	if record.Kind != trust.Upkeep || len(record.Config.Changes(&config)) > 0 || j.DropBases.IsIgnoredBy(record) {
 		return fmt.Errorf("%s holds another change than this one: finish that, then give a new --dir", j.Dir)
 	}
 	saved, err := durable.Load(j.path(TrustFile), trust.Parse)
 	if err == nil && saved != nil {
 		err = j.learn(saved.UpTo(record.Epoch-1).Records(0), saved.Records(record.Epoch-1))
 	}
-	if err != nil || !j.NewestRules || record.Config.Rules >= rules.Version {
+	var older error
+	switch {
+	case err != nil:
 		return err
+	case j.NewestRules && record.Config.Rules < rules.Version:
+		older = fmt.Errorf("the record in %s names version %d of the rules: to adopt version %d, run another upkeep with a new --dir", j.Dir, record.Config.Rules, rules.Version)
+	case j.NewestRecord && record.Version() < 3:
+		older = fmt.Errorf("the record in %s is of version %d: for one of version 3, run another upkeep with a new --dir", j.Dir, record.Version())
+	default:
+		return nil
 	}
-	older := fmt.Errorf("the record in %s names version %d of the rules: to adopt version %d, run another upkeep with a new --dir", j.Dir, record.Config.Rules, rules.Version)
 	if j.Chain.Epoch(record.Epoch) != nil {
 		return older
 	}
@@ -202,12 +218,12 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 		return nil, err
 	}
 	if !isFenced() { // A node may fall silent after the fence, and writes must resume all the same.
-		if epoch.Record.V2 && len(epoch.Record.Config.Changes(&config)) == 0 {
-			return nil, errors.New("nothing would change, so nothing was done")
-		}
-		if err := j.checkVersionIsKnown(ctx, roll); err != nil {
+		if err := j.planRecord(ctx, reached, &config, roll); err != nil {
 			return nil, err
 		}
+	}
+	if err := j.bases.Save(j.Dir); err != nil {
+		return nil, err
 	}
 	search := j.search(client, reached, &config)
 	if err := search.Sources.Check(); err != nil {
@@ -236,10 +252,5 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 		return nil, err
 	}
 	sent = order
-	record, err := j.continueFrom(ctx, search, order)
-	if err != nil {
-		return nil, err
-	}
-	record.V2, record.Config = true, config
-	return record, nil
+	return j.continueFrom(ctx, search, order, config)
 }

@@ -207,7 +207,7 @@ func TestAnUpkeepFencesNothingUntilEveryReplicaAndEnoughWitnessesKnowItsRecordsV
 		client := cosign.NewClient(nil)
 		t.Cleanup(client.Close)
 		_, roll, err := job.rollCall(t.Context(), client, &job.Chain.Current().Config)
-		if err != nil || (job.checkVersionIsKnown(t.Context(), roll) == nil) != c.want {
+		if err != nil || (job.checkVersionIsKnown(t.Context(), 2, roll) == nil) != c.want {
 			t.Errorf("%s: want %v; %v", name, c.want, err)
 		}
 	}

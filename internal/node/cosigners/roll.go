@@ -43,7 +43,7 @@ func CallRoll(ctx context.Context, client *cosign.Client, chain *trust.Chain, ne
 			status, err := StatusBeforeFence(ctx, client, chain, c)
 			_, role := chain.Current().CosignerByKey(c.Key)
 			switch {
-			case err == nil && status.Lines < trust.LinesV2:
+			case err == nil && status.Lines < max(trust.LinesV2, now.Version()):
 				err = errors.New("its release cannot read the next record: upgrade it")
 			case err == nil && areMirrors && status.Rules < verdictRules:
 				err = fmt.Errorf("its release cannot read this recovery's verdicts, which need version %d of the rules: upgrade it", verdictRules)
@@ -80,31 +80,34 @@ func (g *RollGroup) AwaitQuorum(grace time.Duration) error {
 	return fmt.Errorf("the next epoch would have %d of the %d cosigners that it needs:\n%.2000s", len(g.Replies), g.Quorum, strings.Join(faults, "\n"))
 }
 
-// mostBehind is how many witnesses may be left behind by the change to records of version 2. Each is
+// mostBehind is how many witnesses may be left behind by the change to a later version of the record. Each is
 // one outage fewer that the registry can bear. A small roster keeps at least one witness to spare.
 const mostBehind = 3
 
-// NotKnowingV2 returns nil if every mirror, and all but a few witnesses, say within the patience that they
-// know records of version 2. Otherwise it names those that keep the registry from changing over.
-func (r *Roll) NotKnowingV2(patience time.Duration) []string {
+// RollPatience is how long slow cosigners get to say that they are upgraded. Writes go on meanwhile.
+const RollPatience = 10 * time.Second
+
+// NotKnowing returns nil if every mirror, and all but a few witnesses, say within the patience that they read
+// records with these trust.Lines. Otherwise it names those that keep the registry from changing over.
+func (r *Roll) NotKnowing(lines int, patience time.Duration) []string {
 	spare := -r.Witnesses.Quorum
 	for _, w := range r.Witnesses.Members {
 		if !w.Stock { // which could not answer the next fence
 			spare++
 		}
 	}
-	return slices.Concat(r.Mirrors.behind(0, patience), r.Witnesses.behind(max(0, min(mostBehind, spare-1)), patience))
+	return slices.Concat(r.Mirrors.behind(lines, 0, patience), r.Witnesses.behind(lines, max(0, min(mostBehind, spare-1)), patience))
 }
 
-// behind names the members that are not known to read version 2, if they are more than allowed. A stock witness reads no record.
-func (g *RollGroup) behind(allowed int, patience time.Duration) []string {
-	list := func() (names []string, certain int) {
+// behind names the members that are not known to read those lines, if they are more than allowed. A stock witness reads no record.
+func (g *RollGroup) behind(lines, allowed int, patience time.Duration) []string {
+	list := func() (names, certain []string) {
 		for _, c := range g.Members {
 			status, replied := g.Replies[c.Name]
-			if !c.Stock && status.Lines < trust.LinesV2 {
+			if !c.Stock && status.Lines < lines {
 				names = append(names, c.Name)
 				if replied || g.Errors[c.Name] != nil {
-					certain++
+					certain = append(certain, c.Name)
 				}
 			}
 		}
@@ -112,10 +115,13 @@ func (g *RollGroup) behind(allowed int, patience time.Duration) []string {
 	}
 	decided := func() bool {
 		names, certain := list()
-		return len(names) <= allowed || certain > allowed
+		return len(names) <= allowed || len(certain) > allowed
 	}
 	g.waitUnless(decided, func() bool { return true }, patience)
-	if names, _ := list(); len(names) > allowed {
+	switch names, certain := list(); {
+	case len(certain) > allowed: // the others were not waited for, and may be fine
+		return certain
+	case len(names) > allowed:
 		return names
 	}
 	return nil

@@ -25,8 +25,9 @@ func TestAChangeoverLeavesEnoughWitnessesToAnswerTheNextFence(t *testing.T) {
 		witnesses, lines := trusttest.Founding(c.members, c.quorum, 0).Config.Witnesses, map[string]int{}
 		for i := range witnesses.Members {
 			w := &witnesses.Members[i]
+			lines[w.Name] = trust.LinesV2
 			if w.Stock = i < c.stock; i >= c.stock+c.behind {
-				lines[w.Name] = trust.LinesV2
+				lines[w.Name] = trust.LinesV3
 			}
 		}
 		call := func(g trust.Group) *RollGroup {
@@ -35,7 +36,7 @@ func TestAChangeoverLeavesEnoughWitnessesToAnswerTheNextFence(t *testing.T) {
 			})}
 		}
 		roll := Roll{call(witnesses), call(trust.Group{})}
-		if behind := roll.NotKnowingV2(time.Hour); (behind == nil) != c.want {
+		if behind := roll.NotKnowing(trust.LinesV3, time.Hour); (behind == nil) != c.want {
 			t.Errorf("%+v: held back by %v", c, behind)
 		}
 	}

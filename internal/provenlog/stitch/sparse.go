@@ -1,5 +1,7 @@
 package stitch
 
+import "slices"
+
 // Sparse is a Source that holds scattered entries and hashes in memory, such as
 // those in receipts and epoch records. Fill it before giving it to a Pool.
 type Sparse struct {
@@ -51,6 +53,15 @@ func (s *Sparse) AddPath(index, size uint64, path []Hash) {
 		}
 		s.AddHash(sibling, path[i])
 		node = own
+	}
+}
+
+// AddEdge holds the hashes of the complete subtrees of a tree of size entries, given largest first.
+func (s *Sparse) AddEdge(size uint64, edge []Hash) {
+	for _, h := range slices.Backward(edge) {
+		first := size & (size - 1)
+		s.AddHash(Span{first, size}, h)
+		size = first
 	}
 }
 

@@ -186,6 +186,11 @@ func (r *Registry) Recover(edit func(*trust.Record)) {
 	r.open(trusttest.Extend(r.t, r.chain, record))
 }
 
+// Hash implements trust.Hashes, for the edit that Recover calls.
+func (r *Registry) Hash(level int, n uint64) (checkpoint.Hash, error) {
+	return r.hashes[tlog.StoredHashIndex(level, int64(n))], nil
+}
+
 func (r *Registry) open(chain *trust.Chain) {
 	r.chain = chain
 	rules.OpenEpoch(r.txn, chain.Current().Effect())

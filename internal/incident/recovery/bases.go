@@ -1,0 +1,65 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"meridian.example/cadastre/internal/incident/baselist"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/trust"
+)
+
+// A recovery carries the vouched bases on if it can, and is never held up for them: losing one costs only time.
+
+// planBases asks the mirrors for their vouches, and if need be the next epoch's cosigners for their versions.
+// Once writes are stopped, or are to stop at once, it does not wait: the draft takes what has come by then.
+func (t *trial) planBases(ctx context.Context, next *trust.Config) error {
+	plan, chain, client, skip := t.asked.bases, t.view.chain, t.view.client, t.view.sources.SkipMirrors
+	ask := func() baselist.Plan {
+		if plan.Gather(ctx, chain, skip, t.log); !plan.WantsChangeover(chain) {
+			return plan
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		behind := cosigners.CallRoll(ctx, client, chain, next, 0).NotKnowing(trust.LinesV3, cosigners.RollPatience)
+		if plan.NoteReaders(next, behind == nil); behind != nil && ctx.Err() == nil {
+			t.log.Printf("the record will stay of version 2, and so drop every base, since these are silent or not upgraded: %.400s", strings.Join(behind, ", "))
+		}
+		return plan
+	}
+	if t.view.fencedHere == 0 && !t.view.isClosed && !t.options.FenceAnyway {
+		if t.asked.bases = ask(); ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err := t.asked.bases.CheckDrop(chain); err != nil {
+			return fmt.Errorf("nothing was fenced, since %w", err)
+		}
+		return t.asked.bases.Save(string(t.dir))
+	}
+	if len(plan.Vouches) == 0 || plan.WantsChangeover(chain) && !plan.HasReaders(next) {
+		late := make(chan baselist.Plan, 1)
+		t.latePlan = late
+		go func() { late <- ask() }()
+	}
+	return nil
+}
+
+// listBases gives a draft its bases, and with them its version.
+func (d *draftStep) listBases(result *examined, record *trust.Record) error {
+	select {
+	case d.asked.bases = <-d.fence.trial.latePlan:
+		if err := d.asked.bases.Save(string(d.dir)); err != nil {
+			return err
+		}
+	default:
+	}
+	if err := d.asked.bases.CheckDrop(d.view.chain); err != nil {
+		d.log.Printf("WARNING: %v", err)
+	}
+	f := result.audit.Findings
+	return d.asked.bases.Fill(d.view.chain, record, result.audit.Head.Tree, func(b trust.BaseID) bool {
+		// From there on a cut may follow another branch than the one that the base is on.
+		return f.AtRisk != nil && b.Size > f.AtRisk.First || f.Bases.IsFalse(b)
+	})
+}
