@@ -256,7 +256,11 @@ func (r *run) output(ctx context.Context, args ...string) ([]byte, error) {
 func (w *relay) failure(cmd *exec.Cmd, err error) error {
 	// An audit of these histories finds their intrusion, and says so by its status. One from before it leaves seals unchecked.
 	status := cmd.ProcessState.ExitCode()
-	if err == nil || cmd.Args[1] == "audit" && (status == findings.FoundStatus || status == exit.UnfinishedStatus) {
+	// A sitting meets their stray bad signatures, and still vouches.
+	switch {
+	case err == nil,
+		cmd.Args[1] == "audit" && (status == findings.FoundStatus || status == exit.UnfinishedStatus),
+		slices.Equal(cmd.Args[1:min(3, len(cmd.Args))], []string{"trustee", "vouch"}) && status == findings.FoundStatus:
 		return nil
 	}
 	return fmt.Errorf("cadastre %s: %w: %s", cmd.Args[1], err, w.last)

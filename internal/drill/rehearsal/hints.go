@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -92,7 +93,7 @@ func (r *run) writeFalseHints(dir string) error {
 	return group.Wait()
 }
 
-// linkTree hard-links every file under from to the same place under to.
+// linkTree hard-links every file under from to the same place under to, unless a file is there.
 func linkTree(from, to string) error {
 	return fs.WalkDir(os.DirFS(from), ".", func(path string, d fs.DirEntry, err error) error {
 		if err != nil {
@@ -101,6 +102,9 @@ func linkTree(from, to string) error {
 		if d.IsDir() {
 			return os.MkdirAll(filepath.Join(to, path), 0o755)
 		}
-		return os.Link(filepath.Join(from, path), filepath.Join(to, path))
+		if err := os.Link(filepath.Join(from, path), filepath.Join(to, path)); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		return nil
 	})
 }
