@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -81,7 +82,8 @@ type party struct {
 	replicas  []string
 	stage     *run
 	// log has what its commands printed on standard error.
-	log *progress.Log
+	log     *progress.Log
+	logFile string
 	// waiting is its command that waits for the others, or nil.
 	waiting *waitingCommand
 
@@ -113,20 +115,21 @@ func (r *run) newParty(name string, means Means, cores []int) (*party, error) {
 			p.cosigners[n.Name] = "http://" + address
 		}
 	}
-	log, err := os.Create(p.logFile())
-	if err != nil {
-		return nil, err
+	// The log outlasts a home on another disk.
+	return p, errors.Join(p.logTo(r.scratch(name, "log")), r.writeTrust(p.trust(), p.cosigners, p.replicas))
+}
+
+func (p *party) logTo(path string) error {
+	file, err := os.Create(path)
+	if err == nil {
+		p.log, p.logFile, p.stage.closers = progress.New(file), path, append(p.stage.closers, file)
 	}
-	p.log, r.closers = progress.New(log), append(r.closers, log)
-	return p, r.writeTrust(p.trust(), p.cosigners, p.replicas)
+	return err
 }
 
 func (p *party) file(parts ...string) string {
 	return filepath.Join(append([]string{p.home}, parts...)...)
 }
-
-// logFile outlasts a home on another disk.
-func (p *party) logFile() string { return p.stage.scratch(p.name, "log") }
 
 func (p *party) trust() string { return p.file("trust") }
 
@@ -173,7 +176,7 @@ func (p *party) runWatched(ctx context.Context, out io.Writer, watch func(line s
 	defer p.mu.Unlock()
 	p.peak = max(p.peak, peak)
 	if err := output.failure(cmd, err); err != nil {
-		return fmt.Errorf("%w (see %s)", err, p.logFile())
+		return fmt.Errorf("%w (see %s)", err, p.logFile)
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ func (b *board) holdSittings(ctx context.Context) error {
 			if err := past.giveMirrors(ctx, kept); err != nil {
 				return err
 			}
-			if err := b.sit(ctx, past, n == 1); err != nil {
+			if err := b.sit(ctx, past, days); err != nil {
 				return err
 			}
 			return past.takeFromMirrors(kept)
@@ -45,8 +45,10 @@ func (b *board) holdSittings(ctx context.Context) error {
 	return errors.Join(b.findBase(basestore.Folder(kept)), in.giveMirrors(ctx, kept))
 }
 
-// sit holds one day's sittings. If one is timed, it comes last, and so has the most to do: it completes the quorum, and uploads the base.
-func (b *board) sit(ctx context.Context, past *run, timed bool) (err error) {
+// sit holds one day's sittings. The one that is timed comes last, and so has the most to do: it completes the quorum, and uploads the base.
+func (b *board) sit(ctx context.Context, past *run, daysAgo int) (err error) {
+	past.Log.Printf("the trustees sit, %d days ago", daysAgo)
+	timed := daysAgo == daysBetweenSittings
 	// The others take no part in any figure, so they get all that the machine has.
 	quick := Means{Computer{runtime.NumCPU(), memory.Allowed() / (history.TrusteeQuorum + 1), "1GB"}, link.Shape{Mbit: 1000}, b.Sitter.Under}
 	sitters := make([]*party, history.TrusteeQuorum)
@@ -59,8 +61,8 @@ func (b *board) sit(ctx context.Context, past *run, timed bool) (err error) {
 		if sitters[i], err = past.newParty(fmt.Sprint("sitter-", i+1), means, cores[0]); err != nil {
 			return err
 		}
-		sitters[i].log = past.Log // its home does not outlast the day
-		if err := sitters[i].receive(past.cluster.Keys.Trustees[i], trusteeKey); err != nil {
+		log := b.in.scratch("logs", fmt.Sprintf("sitter-%d.%d-days-ago.log", i+1, daysAgo)) // the past is removed
+		if err := errors.Join(sitters[i].logTo(log), sitters[i].receive(past.cluster.Keys.Trustees[i], trusteeKey)); err != nil {
 			return err
 		}
 	}
@@ -91,6 +93,7 @@ func (b *board) timeSitting(ctx context.Context, p *party) error {
 			p.measureDisk(0)
 		}
 	})
+	b.in.Log.Printf("the last of them sits over the link %s", p.shape)
 	began := time.Now()
 	err := p.vouch(ctx, p.trust())
 	b.result.Sitting = time.Since(began).Seconds()
