@@ -48,6 +48,8 @@ type Sources struct {
 	// CopyLocal says how much it keeps of what directories give.
 	OwnCopy   string
 	CopyLocal LocalCopying
+	// Searches, if set, spares each opening of these sources the long searches of those before it.
+	Searches *stitch.Searches
 }
 
 // Check catches a mistyped directory, which would otherwise pass for a lost copy, and a mistyped limit on the own copy.
@@ -192,6 +194,7 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 	c.Pool = stitch.NewPool(ctx, slices.Concat(pool, tails, []stitch.Source{fromReceipts(s.Receipts), fromCertificates(s.Certificates), known})...)
 	c.Pool.NewMender, c.Pool.GivenUp, c.Pool.Sound = newMenders(ctx, pool), givenUp, isSound
 	c.Pool.Rescue, c.Pool.Proven = newRescue(ctx, pool, givenUp), keeperAmong(pool).keepRead
+	c.Pool.Searches = s.Searches
 	return c
 }
 

@@ -155,6 +155,8 @@ func (t *trial) readBeforeFence(ctx context.Context) error {
 	}
 	if err != nil && ctx.Err() == nil {
 		t.log.Printf("the log could not be read before the fence: %v", err)
+	} else if live := t.held.live; live != nil && live.Findings.Refusal != nil {
+		t.log.Printf("WARNING: the recovery will be refused, unless the answers to the fence settle this: %s", live.Findings.Refusal.Reason)
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/trust"
 )
@@ -36,6 +37,7 @@ type view struct {
 }
 
 func newView(given audit.Setup) *view {
+	given.Sources.Searches = new(stitch.Searches)
 	return &view{
 		dir: directory(given.Dir), log: given.Log, client: given.Client, given: given, chain: given.Chain, sources: given.Sources,
 		trusted: given.Chain.Current().Number, fencedHere: FencedEpoch(given.Dir),

@@ -73,3 +73,32 @@ func TestTenDisputesAreAlwaysSettled(t *testing.T) {
 		}
 	}
 }
+
+func TestALongSearchOfTheSameSourcesIsNotMadeAgain(t *testing.T) {
+	log := makeLog(3000)
+	size, root, sources := uint64(len(log)), rootOf(log), alternate(log, 25, 1)
+	for name, landmarksEnd := range map[string]int{"failed": 1000, "succeeded": len(log)} {
+		searches, guided := new(Searches), 0
+		prove := func(sources ...Source) (isProven bool, crowded Span) {
+			pool := NewPool(t.Context(), sources...)
+			pool.Searches = searches
+			pool.Guide(func() []Landmark {
+				guided++
+				return landmarks(log, 110, landmarksEnd)
+			})
+			isProven = pool.Prove(size, root, Exhaustive) != nil
+			crowded, _ = pool.Undecided(root)
+			return isProven, crowded
+		}
+		wasProven, wasCrowded := prove(sources...)
+		if isProven, crowded := prove(sources...); guided != 1 || isProven != wasProven || isProven != (name == "succeeded") || crowded != wasCrowded {
+			t.Errorf("a search that %s was made %d times, and then gave %t and %v", name, guided, isProven, crowded)
+		}
+		if isProven, _ := prove(sources[0], copyOf(log)); !isProven {
+			t.Errorf("a search that %s hid a source that was mended since", name)
+		}
+		if prove(append(alternate(log, 25, 1), alternate(log, 25, 2)[0])...); guided != 2 {
+			t.Errorf("a search that %s was not made again with another source", name)
+		}
+	}
+}

@@ -24,6 +24,8 @@ type Pool struct {
 	Sound func(entry []byte) bool
 	// Proven, if set by then, is shown each chunk that a reader has read, before the reader's caller.
 	Proven func(*Tree, Chunk)
+	// Searches, if set by then, is shared with other pools.
+	Searches *Searches
 
 	ctx          context.Context
 	sources      []Source

@@ -12,9 +12,16 @@ import (
 // and last the search between landmarks. However they are found, the children must hash
 // to want, so the order costs only time.
 func (p *Pool) split(s Span, want Hash, limit Effort) (children [2]Hash, ok bool) {
+	if ended, isKnown := p.recall(s, want); isKnown && limit == Exhaustive {
+		if !ended.ok { // A source that has been mended since is found at little cost.
+			ended.children, ended.ok = p.search(s, want, Quick)
+		}
+		return p.conclude(want, ended)
+	}
 	if p.guide.engaged.Load() { // it helped before, and failing without it is slow
 		children, _, ok = p.searchGuided(s, want)
 		if ok {
+			p.remember(s, want, endedSearch{children: children, ok: true})
 			return children, true
 		}
 	}
@@ -29,12 +36,20 @@ func (p *Pool) split(s Span, want Hash, limit Effort) (children [2]Hash, ok bool
 	if !p.pruned.overlap(s, s) || len(p.guesses(right, limit)) == 0 || len(p.guesses(left, limit)) == 0 {
 		return children, false // every mixture was tried, or there is none
 	}
-	children, crowded, ok := p.searchGuided(s, want)
-	if !ok && crowded != (Span{}) {
-		// Some mixture went untried, so nobody may be told that these entries are missing.
-		p.undecided.Store(want, crowded)
+	var ended endedSearch
+	ended.children, ended.crowded, ended.ok = p.searchGuided(s, want)
+	if p.patient() == nil { // or else some source went unread
+		p.remember(s, want, ended)
 	}
-	return children, ok
+	return p.conclude(want, ended)
+}
+
+func (p *Pool) conclude(want Hash, ended endedSearch) (children [2]Hash, ok bool) {
+	if !ended.ok && ended.crowded != (Span{}) {
+		// Some mixture went untried, so nobody may be told that these entries are missing.
+		p.undecided.Store(want, ended.crowded)
+	}
+	return ended.children, ended.ok
 }
 
 func (p *Pool) search(s Span, want Hash, limit Effort) (children [2]Hash, ok bool) {
