@@ -26,7 +26,7 @@ func (s *Sender) Prepare(ctx context.Context, audited *state.State) {
 		s.cancelGuess = func() {} // the rest of the preview is on its way
 	}
 	s.dropGuess()
-	whole := newGathering(func([]peer.Member) cargo {
+	whole := newGathering(stateGrace, func([]peer.Member) cargo {
 		return cargo{what: "the state", snapshot: entry.Hash(audited.Root()).String(), write: audited.WriteSnapshot}
 	})
 	s.ahead(ctx, "state", whole, func(l *lane) {
@@ -92,7 +92,7 @@ func (s *Sender) StartPreview(ctx context.Context, p *state.Preview) {
 // sendGuess sends a state to the replicas that hold none.
 func (s *Sender) sendGuess(ctx context.Context, guess cargo) {
 	guess.isGuess = true
-	g := newGathering(always(guess))
+	g := newGathering(stateGrace, always(guess))
 	s.ahead(ctx, "", g, func(l *lane) {
 		l.hinted = l.hinted || isHint(guess.snapshot)
 		if holds, err := s.holdsState(ctx, l); !holds && !s.noteStall(l, err) {

@@ -93,7 +93,7 @@ type seedFiles struct {
 
 func newSeedFiles(dir string) *seedFiles {
 	f := &seedFiles{dir: dir, list: sync.OnceValues(func() ([]listedFile, error) { return listFiles(dir) }), lacking: map[peer.Member]string{}}
-	f.gathering = newGathering(f.blocksFor)
+	f.gathering = newGathering(usualGrace, f.blocksFor)
 	return f
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"meridian.example/cadastre/internal/node/peer"
 )
@@ -22,7 +23,8 @@ type cargo struct {
 // The lock of the lanes guards it.
 type gathering struct {
 	// load returns the cargo for some replicas.
-	load func([]peer.Member) cargo
+	load  func([]peer.Member) cargo
+	grace time.Duration
 	// heard has the lanes that have joined it, or will not.
 	heard map[*lane]bool
 	// joined are told what they missed, once they are no longer needed to pass pieces on.
@@ -32,8 +34,8 @@ type gathering struct {
 	cargo *cargo
 }
 
-func newGathering(load func([]peer.Member) cargo) *gathering {
-	return &gathering{load: load, heard: map[*lane]bool{}, released: map[peer.Member]chan missed{}}
+func newGathering(grace time.Duration, load func([]peer.Member) cargo) *gathering {
+	return &gathering{load: load, grace: grace, heard: map[*lane]bool{}, released: map[peer.Member]chan missed{}}
 }
 
 // always is the load of a gathering whose cargo does not depend on who joins.
@@ -73,7 +75,7 @@ func (s *Sender) join(ctx context.Context, g *gathering, l *lane) error {
 
 // setOut spreads a gathering's cargo, once enough of the replicas have said whether they lack it.
 func (s *Sender) setOut(ctx context.Context, g *gathering) {
-	s.lanes.await(func(l *lane) bool { return g.heard[l] }, true)
+	s.lanes.await(func(l *lane) bool { return g.heard[l] }, g.grace)
 	var to []peer.Member
 	lanes := map[peer.Member]*lane{}
 	s.lanes.change(func() {

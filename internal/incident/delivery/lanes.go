@@ -111,12 +111,18 @@ func isIdle(l *lane) bool { return len(l.steps) == 0 }
 
 func majority(replicas int) int { return replicas/2 + 1 }
 
-// lagAllowed is how much longer the rest get for work that a majority has done since it began.
-func lagAllowed(began time.Time) time.Duration { return time.Second + time.Since(began) }
+// Once a majority has done some work, the rest get as long again, and a grace.
+const (
+	usualGrace = time.Second
+	// stateGrace is for joining those that need a whole state, which takes long to send a second time.
+	stateGrace = hopPatience
+	// endless is no grace, but waits for all.
+	endless time.Duration = -1
+)
 
-// await returns once each lane is done. If most will do, it returns once a majority is and the
-// others have had lagAllowed. Those then count as slow, and are not waited for again.
-func (ls *lanes) await(isDone func(*lane) bool, mostWillDo bool) {
+// await returns once each lane is done, or a majority is and the others have had their
+// grace. Those then count as slow, and are not waited for again.
+func (ls *lanes) await(isDone func(*lane) bool, grace time.Duration) {
 	var lag <-chan time.Time
 	for began := time.Now(); ; {
 		ls.mu.Lock()
@@ -132,12 +138,12 @@ func (ls *lanes) await(isDone func(*lane) bool, mostWillDo bool) {
 			}
 		}
 		ls.mu.Unlock()
-		hasMost := mostWillDo && ready >= majority(len(ls.all))
+		hasMost := grace != endless && ready >= majority(len(ls.all))
 		if left == 0 || hasMost && awaited == 0 {
 			return
 		}
 		if hasMost && lag == nil {
-			lag = time.After(lagAllowed(began))
+			lag = time.After(time.Since(began) + grace)
 		}
 		select {
 		case <-changed:

@@ -167,7 +167,7 @@ func (r *Receiver) passOn(req request, p *piece, others []peer.Member) []error {
 		onward.moved = req.moved
 		_, err := r.caller.post(ctx, m, onward)
 		if err == nil && int(passed.Add(1))+1 == majority(len(others)+1) {
-			lag := time.AfterFunc(lagAllowed(began), func() { cancel(errors.New("it is far slower than the others")) })
+			lag := time.AfterFunc(time.Since(began)+usualGrace, func() { cancel(errors.New("it is far slower than the others")) })
 			context.AfterFunc(ctx, func() { lag.Stop() })
 		}
 		return err

@@ -98,12 +98,12 @@ func (s *Sender) unlessSeeded(ctx context.Context, m peer.Member, failure error)
 
 // Wait returns once nothing is being sent. Cancel the context to hasten that.
 func (s *Sender) Wait() {
-	s.lanes.await(isIdle, false)
+	s.lanes.await(isIdle, endless)
 	s.spreads.Wait()
 }
 
 // WaitForMost is Wait for a majority of the replicas, and for any others that keep up with those.
-func (s *Sender) WaitForMost() { s.lanes.await(isIdle, true) }
+func (s *Sender) WaitForMost() { s.lanes.await(isIdle, usualGrace) }
 
 // A completeSeed is one whose epoch is open.
 type completeSeed struct {
@@ -121,7 +121,7 @@ type completeSeed struct {
 func (s *Sender) StartSeed(ctx context.Context, dir string, root entry.Hash) {
 	s.dropGuess()
 	seed := &completeSeed{dir: dir, root: root.String(), files: newSeedFiles(dir), state: sync.OnceValue(func() *state.State { return <-Load(dir) })}
-	seed.whole, s.seed = newGathering(always(seed.stored())), seed
+	seed.whole, s.seed = newGathering(stateGrace, always(seed.stored())), seed
 	s.lanes.add(&step{gatherings: []*gathering{seed.files.gathering, seed.whole}, work: func(l *lane) {
 		switch err := s.unlessSeeded(ctx, l.Member, s.finishOne(ctx, l, seed)); {
 		case err == nil:
