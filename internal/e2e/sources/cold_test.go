@@ -10,12 +10,14 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/checkpoint"
@@ -199,6 +201,10 @@ func TestAColdCheck(t *testing.T) {
 		}
 	})
 	t.Run("repeats no download when it is stopped", func(t *testing.T) { s.laptop(t, older).testStopping() })
+	t.Run("lets go of each turn when it follows", func(t *testing.T) {
+		s.laptop(t, newer).testLettingGo()
+		s.laptop(t).testLettingGo()
+	})
 	t.Run("waits for the ruling with entries, and no state", func(t *testing.T) { s.laptop(t, older, newer).testWaiting() })
 	t.Run("passes over a base that is of no use", func(t *testing.T) { s.testUselessBases(t) })
 	t.Run("leaves a false base to those who believe it", func(t *testing.T) { s.testFalseBase(t) })
@@ -243,6 +249,21 @@ func (l *laptop) testStopping() {
 	if l.want(l.check(l.trustee()), olderBase, 4); l.pulledOfBases.Load() != pieces {
 		l.t.Error("the base was fetched twice")
 	}
+}
+
+func (l *laptop) testLettingGo() {
+	a := l.trustee()
+	a.Learn(l.t.Context())
+	first := weak.Make(must(a.CatchUp(l.t.Context())))
+	a.Draft = ruling.DraftOf(rules.Ruling{Void: []rules.Void{l.late}})
+	must(a.CatchUp(l.t.Context()))
+	for tries := 0; first.Value() != nil; tries++ { // A request that has been called off may still be ending.
+		if runtime.GC(); tries == 300 {
+			l.t.Fatal("the first turn is still in memory")
+		}
+		time.Sleep(time.Duration(tries) * time.Millisecond)
+	}
+	runtime.KeepAlive(a)
 }
 
 // sayer calls a function with each line of a log.

@@ -47,7 +47,7 @@ func (r *Result) pagedAtAdoption(ctx context.Context, undoing *inforce.Undoing, 
 	r.Log.Progress.Printf("replaying up to entry %d again, for the pages that AS sets had before version 7 of the rules", index)
 	input, log := r.input, r.Log.Again()
 	input.Stored, input.NewReader, input.Fleet = log.Stored(), log.NewWholeReader, nil // a recovery may be done with its workers
-	before, err := replay.BeforeAdoption(ctx, input, r.Findings.Ruling, replay.Prior{From: r.Replay, Waypoints: r.options.Waypoints})
+	before, err := replay.BeforeAdoption(ctx, input, r.Findings.Ruling, replay.Prior{From: r.Replay, Waypoints: r.waypoints(ctx)})
 	if err != nil {
 		r.Log.Progress.Printf("the list of AS sets may be incomplete: %v", err)
 		return nil, false

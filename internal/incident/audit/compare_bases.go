@@ -68,7 +68,7 @@ func (a *Auditor) finishComparing(ctx context.Context, c *basecheck.Check, r *Re
 		c.Hear(a.patienceForVouches())
 		log, again := r.input, r.Log.Again()
 		log.Stored, log.NewReader = again.Stored(), again.NewReader
-		prior := replay.Prior{From: r.Replay, Fallback: r.options.From, Waypoints: r.options.Waypoints}
+		prior := replay.Prior{From: r.Replay, Fallback: r.options.From, Waypoints: r.waypoints(ctx)}
 		if err := c.MakeRest(ctx, log, replay.Options{Pending: f.Ruling, Prior: prior}); err != nil {
 			return err
 		}

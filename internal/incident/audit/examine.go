@@ -289,7 +289,8 @@ func (a *Auditor) replay(ctx context.Context, options replay.Options, r *Result,
 		}
 	}
 	r.input.Fleet = a.Pool.For(read)
-	read.ProveElsewhere = func(ctx context.Context, chunks []uint64) { a.Pool.Prove(ctx, read, chunks) }
+	pool := a.Pool // The result must not hold the auditor, whose From would hold the one before, and so on.
+	read.ProveElsewhere = func(ctx context.Context, chunks []uint64) { pool.Prove(ctx, read, chunks) }
 	meter := a.replayMeter(ctx, read, min(r.Findings.Resumed, options.Pending.Reach()))
 	options.Progress = meter.Set
 	r.options = options

@@ -41,6 +41,6 @@ func (a *Auditor) basesOnTheWay(r *Result) *replay.Bases {
 func (r *Result) MakeBases(ctx context.Context, records bases.Records, sizes []uint64, to BaseTaker) error {
 	return replay.MakeBases(ctx, r.input, replay.Options{
 		Bases: r.bases(records, sizes, to), Pending: r.Findings.Ruling,
-		Prior: replay.Prior{From: r.Replay, Waypoints: r.options.Waypoints},
+		Prior: replay.Prior{From: r.Replay, Waypoints: r.waypoints(ctx)},
 	})
 }

@@ -6,22 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path/filepath"
-	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 
 	"meridian.example/cadastre/bases"
-	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/coldstart"
-	"meridian.example/cadastre/internal/incident/settle"
-	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
-	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/store/basestore"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -145,7 +135,7 @@ func (a *Auditor) restOnBase(ctx context.Context, r *Result, job coldstart.Job, 
 	if err != nil {
 		return err
 	}
-	w := &baseWaypoint{ctx: ctx, auditor: a, of: r, base: b}
+	w := &baseWaypoint{ctx: ctx, base: b, finder: a.Bases, records: bases.RecordsOf(a.Chain, nil), input: r.input, entries: r.Log}
 	s.waypoints = w
 	// If the ruling reaches into the progress, the base is needed again. It is fetched now, while another can still be chosen.
 	if s.earlier != nil && a.replayed(r, s.base) > 0 {
@@ -154,95 +144,6 @@ func (a *Auditor) restOnBase(ctx context.Context, r *Result, job coldstart.Job, 
 	a.Log.Printf("starting from the base at entry %d, for which %s vouched", b.Tree.Size, strings.Join(s.base.Signers, ", "))
 	if w.loaded, err = w.load(); err == nil && s.earlier == nil {
 		s.earlier, w.loaded = &saved.Progress{Registry: b.Registry, Tree: b.Tree, Replay: w.loaded, IsWaypoint: true}, nil
-	}
-	return err
-}
-
-// A baseWaypoint is the replay.Waypoints that has one base.
-type baseWaypoint struct {
-	ctx     context.Context // a waypoint's methods take none
-	auditor *Auditor
-	of      *Result
-	base    *bases.Base
-	// loaded, unless nil, is for the next Load, which lets go of it.
-	loaded *replay.Result
-}
-
-func (w *baseWaypoint) Sizes() []uint64 { return []uint64{w.base.Tree.Size} }
-
-func (w *baseWaypoint) Load(uint64) (loaded *replay.Result) {
-	if loaded, w.loaded = w.loaded, nil; loaded != nil {
-		return loaded
-	}
-	loaded, err := w.load()
-	if err != nil {
-		w.auditor.Log.Printf("WARNING: replaying from entry 0, since the base at entry %d is of no use any more: %v", w.base.Tree.Size, err)
-	}
-	return loaded
-}
-
-func (w *baseWaypoint) load() (*replay.Result, error) {
-	a := w.auditor
-	pieces, err := a.Bases.Fetch(w.ctx, w.base, a.Log)
-	if err != nil {
-		return nil, err
-	}
-	// The link would be idle while the state is built.
-	var isBuilt atomic.Bool
-	var stocking sync.WaitGroup
-	stocking.Go(func() { w.of.Log.StockUp(w.ctx, w.base.Tree.Size, func() bool { return !isBuilt.Load() }) })
-	defer stocking.Wait()
-	defer isBuilt.Store(true)
-	return replay.FromBase(w.ctx, w.of.input, bases.RecordsOf(a.Chain, nil), w.base, pieces)
-}
-
-// statesOnDisk is the room that an audit's directory needs beside its own copy: for the replays with and
-// without the ruling, for one that is being replaced, and for two bases' compressed pieces.
-const statesOnDisk = 4
-
-// sizeOwnCopy lets the own copy take all the disk that the states do not need, if a base shows how large those are.
-func (a *Auditor) sizeOwnCopy(ctx context.Context, read *provenlog.Log, start uint64) {
-	if a.Bases == nil {
-		return
-	}
-	states := uint64(2 * statesOnDisk)
-	for _, size := range a.Passes { // A sitting keeps the pieces of each, which compress to half.
-		if size > start {
-			states++
-		}
-	}
-	if need := states / 2 * a.Bases.StateBytes(ctx); need > 0 {
-		read.LeaveFree(need - min(need, saved.BytesOnBases(a.Dir)))
-	}
-}
-
-// mostStocked bounds what is fetched with no ruling: over a year of the largest registry's entries, or 14 GB.
-const mostStocked = 1 << 27
-
-// StockUp is for the wait until a ruling comes. That decides which base's state is needed, but every base needs the newest entries. So it
-// fetches those, backwards from the head to the oldest vouched base, for as long as isWanted. With no such base it does nothing.
-func (a *Auditor) StockUp(ctx context.Context, s *settle.Standing, isWanted func() bool) {
-	if a.Bases == nil {
-		return
-	}
-	a.Bases.Look(a.Dir, a.Sources)
-	a.Bases.Ask(ctx, a.Log)
-	vouched, size := a.Bases.Word().Vouched(rules.Ruling{}), s.Head.Tree.Size()
-	vouched = slices.DeleteFunc(vouched, func(b trust.SignedBase) bool { return b.Size+mostStocked < size })
-	if len(vouched) == 0 {
-		return
-	}
-	read := provenlog.NewLog(s.Head.Tree, provenlog.Lost(a.Chain.Records(0)...))
-	a.sizeOwnCopy(ctx, read, size)
-	a.Log.Printf("waiting for the ruling: meanwhile fetching entries backwards, from %d to %d", size, vouched[0].Size)
-	a.Log.Printf("fetched the entries back to %d", read.StockUp(ctx, vouched[0].Size, isWanted))
-}
-
-// RemoveTemps deletes what a crash left half written in Dir. Only the holder of its lock may call it, before it writes.
-func (s *Setup) RemoveTemps() error {
-	err := errors.Join(durable.RemoveTemps(s.Dir), basestore.Folder(filepath.Join(s.Dir, workdir.BasesDir)).RemoveTemps())
-	for _, folder := range saved.Folders(s.Dir) {
-		err = errors.Join(err, durable.RemoveTemps(folder))
 	}
 	return err
 }

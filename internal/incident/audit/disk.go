@@ -1,0 +1,68 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/store/basestore"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
+)
+
+// statesOnDisk is the room that an audit's directory needs beside its own copy: for the replays with and
+// without the ruling, for one that is being replaced, and for two bases' compressed pieces.
+const statesOnDisk = 4
+
+// sizeOwnCopy lets the own copy take all the disk that the states do not need, if a base shows how large those are.
+func (a *Auditor) sizeOwnCopy(ctx context.Context, read *provenlog.Log, start uint64) {
+	if a.Bases == nil {
+		return
+	}
+	states := uint64(2 * statesOnDisk)
+	for _, size := range a.Passes { // A sitting keeps the pieces of each, which compress to half.
+		if size > start {
+			states++
+		}
+	}
+	if need := states / 2 * a.Bases.StateBytes(ctx); need > 0 {
+		read.LeaveFree(need - min(need, saved.BytesOnBases(a.Dir)))
+	}
+}
+
+// mostStocked bounds what is fetched with no ruling: over a year of the largest registry's entries, or 14 GB.
+const mostStocked = 1 << 27
+
+// StockUp is for the wait until a ruling comes. That decides which base's state is needed, but every base needs the newest entries. So it
+// fetches those, backwards from the head to the oldest vouched base, for as long as isWanted. With no such base it does nothing.
+func (a *Auditor) StockUp(ctx context.Context, s *settle.Standing, isWanted func() bool) {
+	if a.Bases == nil {
+		return
+	}
+	a.Bases.Look(a.Dir, a.Sources)
+	a.Bases.Ask(ctx, a.Log)
+	vouched, size := a.Bases.Word().Vouched(rules.Ruling{}), s.Head.Tree.Size()
+	vouched = slices.DeleteFunc(vouched, func(b trust.SignedBase) bool { return b.Size+mostStocked < size })
+	if len(vouched) == 0 {
+		return
+	}
+	read := provenlog.NewLog(s.Head.Tree, provenlog.Lost(a.Chain.Records(0)...))
+	a.sizeOwnCopy(ctx, read, size)
+	a.Log.Printf("waiting for the ruling: meanwhile fetching entries backwards, from %d to %d", size, vouched[0].Size)
+	a.Log.Printf("fetched the entries back to %d", read.StockUp(ctx, vouched[0].Size, isWanted))
+}
+
+// RemoveTemps deletes what a crash left half written in Dir. Only the holder of its lock may call it, before it writes.
+func (s *Setup) RemoveTemps() error {
+	err := errors.Join(durable.RemoveTemps(s.Dir), basestore.Folder(filepath.Join(s.Dir, workdir.BasesDir)).RemoveTemps())
+	for _, folder := range saved.Folders(s.Dir) {
+		err = errors.Join(err, durable.RemoveTemps(folder))
+	}
+	return err
+}
