@@ -95,7 +95,7 @@ func (t *tail) reach(index uint64) {
 		t.leftAt = index
 		t.stop(errCostlySeals)
 	}
-	if err := t.room.makeRoom(t.run, index, t.Txn); err != nil {
+	if err := t.run.makeTrieRoom(&t.room, index, t.Txn); err != nil {
 		t.stop(err)
 	}
 }

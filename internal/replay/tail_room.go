@@ -18,8 +18,8 @@ type trieRoom struct {
 	times   int
 }
 
-// makeRoom stores the state so far, if the heap has outgrown its room. Call it between entries.
-func (room *trieRoom) makeRoom(r *run, index uint64, txn *state.Txn) error {
+// makeTrieRoom stores the state so far, if the heap has outgrown its room. Call it between entries.
+func (r *run) makeTrieRoom(room *trieRoom, index uint64, txn *state.Txn) error {
 	const between = 256 // entries from one look to the next
 	if r.ForLookups || index < room.looked+between {
 		return nil

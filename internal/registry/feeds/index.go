@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
@@ -18,11 +16,11 @@ import (
 // An Index has all that counts about routing in one state. It never changes, and shares most of its memory with the next.
 type Index struct {
 	state    *state.State
-	byOrigin *btree.BTreeG[routes.Route]
+	byOrigin ordered[routes.Route]
 	// customers have only their providers, and delegations only their name servers and DS records.
-	customers, delegations *btree.BTreeG[routes.Data]
+	customers, delegations ordered[routes.Data]
 	// aliases are the names of the sets that go by their short names too, in the order of those.
-	aliases *btree.BTreeG[string]
+	aliases ordered[string]
 	pool    []routes.Route
 	revisions
 }
@@ -35,9 +33,9 @@ func NewIndex(s *state.State) *Index {
 	byNumbers := func(a, b routes.Data) bool { return a.Numbers.Compare(b.Numbers) < 0 }
 	x := &Index{
 		state: s, pool: poolRoutes(s),
-		byOrigin:  btree.NewBTreeG(func(a, b routes.Route) bool { return a.Origin < b.Origin || a.Origin == b.Origin && a.Compare(b) < 0 }),
-		customers: btree.NewBTreeG(byNumbers), delegations: btree.NewBTreeG(byNumbers),
-		aliases: btree.NewBTreeG(func(a, b string) bool {
+		byOrigin:  newOrdered(func(a, b routes.Route) bool { return a.Origin < b.Origin || a.Origin == b.Origin && a.Compare(b) < 0 }),
+		customers: newOrdered(byNumbers), delegations: newOrdered(byNumbers),
+		aliases: newOrdered(func(a, b string) bool {
 			return cmp.Or(cmp.Compare(routes.ShortName(a), routes.ShortName(b)), cmp.Compare(a, b)) < 0
 		}),
 	}
@@ -51,7 +49,7 @@ func NewIndex(s *state.State) *Index {
 
 // Next returns the index of any other state, at a cost in proportion to what differs.
 func (x *Index) Next(s *state.State) *Index {
-	next := &Index{s, x.byOrigin.Copy(), x.customers.Copy(), x.delegations.Copy(), x.aliases.Copy(), x.pool, x.revisions}
+	next := &Index{s, x.byOrigin.fork(), x.customers.fork(), x.delegations.fork(), x.aliases.fork(), x.pool, x.revisions}
 	// A transfer rewrites every record that it ends, so the records tell all that holders' data has lost.
 	records, holdings := state.Changed(x.state, s)
 	for _, name := range records {
@@ -95,7 +93,7 @@ func (x *Index) replace(was, is routes.Data) {
 	}
 }
 
-func setOrDelete(tree *btree.BTreeG[routes.Data], d routes.Data, set bool) {
+func setOrDelete(tree ordered[routes.Data], d routes.Data, set bool) {
 	if set {
 		tree.Set(d)
 	} else {

@@ -153,7 +153,7 @@ func (s *Sequence) join(w *Work) {
 		w.Effects = append(w.Effects, p.effects[at.effects:end]...)
 		at.ends, at.effects = at.ends+1, end
 		if int(at.results) == len(p.results) || p.results[at.results].ref != st.ref {
-			s.tally.addQuick(w, st)
+			w.tallyQuick(&s.tally, st)
 			s.noteQuick(w, st)
 			continue
 		}
@@ -165,7 +165,7 @@ func (s *Sequence) join(w *Work) {
 		if r.renamed != nil {
 			s.tables.handles.rename(r.renamed)
 		}
-		s.tally.add(w, r)
+		w.tally(&s.tally, r)
 	}
 }
 
@@ -195,11 +195,11 @@ func (s *Sequence) applyTogether(w *Work, before uint64) {
 
 func (s *Sequence) applyAlone(w *Work, st *step) {
 	if r := w.routine(st.ref); r != nil && s.alone.quickAlone(w.chunk, r) {
-		s.tally.addQuick(w, st)
+		w.tallyQuick(&s.tally, st)
 		s.noteQuick(w, st)
 	} else if a := w.act(st.ref); a.Op != nil {
 		r := s.alone.apply(st.ref, a)
-		s.tally.add(w, &r)
+		w.tally(&s.tally, &r)
 	} else {
 		s.applyOther(w, &w.items[^st.ref])
 	}

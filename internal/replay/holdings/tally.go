@@ -27,15 +27,15 @@ func (t Tally) copy() Tally {
 	return t
 }
 
-// addQuick takes in a routine that succeeded quickly.
-func (t *Tally) addQuick(w *Work, st *step) {
+// tallyQuick adds to t a routine that succeeded quickly.
+func (w *Work) tallyQuick(t *Tally, st *step) {
 	if st.owner < holderShards && t.Disputes.hasHash(st.contact) {
-		t.add(w, &result{act: w.act(st.ref), applied: true})
+		w.tally(t, &result{act: w.act(st.ref), applied: true})
 	}
 }
 
-// add takes in the result of the next change. It appends to w.Skips all that the judge must see of it.
-func (t *Tally) add(w *Work, r *result) {
+// tally adds to t the result of the next change. It appends to w.Skips all that the judge must see of it.
+func (w *Work) tally(t *Tally, r *result) {
 	a := r.act
 	if r.skip != nil {
 		w.Skips = append(w.Skips, *r.skip)

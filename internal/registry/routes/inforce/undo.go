@@ -66,14 +66,20 @@ type Undoing struct {
 	// membersKept and membersRead count towards mostMembers.
 	membersKept, membersRead int
 	// moved has the index of the last fallen transfer of each number.
-	moved   spans.Map[uint64]
+	moved   indexesByNumber
 	sellers map[entry.HolderID]bool
 	written map[number.Range]bool
 }
 
+// indexesByNumber is a spans.Map. A field of that type would have every importer compile its B-trees again.
+type indexesByNumber interface {
+	Set(r number.Range, index uint64)
+	Overlapping(r number.Range) iter.Seq[*spans.Span[uint64]]
+}
+
 // NewUndoing reads the changes for the first time. signersAt gives the keys that signed one of them.
 func NewUndoing(fallen Fallen, signersAt func(index uint64) []sig.PublicKey, epochs []rules.Epoch) *Undoing {
-	u := &Undoing{fallen: fallen, signersAt: signersAt, epochs: epochs, sellers: map[entry.HolderID]bool{}, written: map[number.Range]bool{}}
+	u := &Undoing{fallen: fallen, signersAt: signersAt, epochs: epochs, moved: new(spans.Map[uint64]), sellers: map[entry.HolderID]bool{}, written: map[number.Range]bool{}}
 	u.adoption, u.editedSets, u.pages = adoptionIn(epochs), map[string]bool{}, Pages{}
 	moves := 0
 	for v, op := range fallen {
