@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,6 +54,34 @@ func wantListed(s *site.Site, r *trust.Record, want ...uint64) {
 	}
 }
 
+// upkeepApart has the trustees sign offline. The draft loses its vouches on the way, and must be mended.
+func upkeepApart(s *site.Site, flags ...string) *trust.Record {
+	dir := s.TempDir()
+	run := func(want int, words string, args ...string) {
+		s.Helper()
+		if out, status := s.Text(args...); status != want || !strings.Contains(out, words) {
+			s.Fatalf("%v: status %d, want %d and %q: %s", args[:2], status, want, words, out)
+		}
+	}
+	sign := func(want int, words, file string) {
+		s.Helper()
+		for _, key := range s.Keys.Trustees[:3] {
+			run(want, words, "trustee", "sign", filepath.Join(dir, file), "--trust", s.Trust, "--key", key, "--yes")
+		}
+	}
+	upkeep, draft := s.UpkeepArgs(dir, flags...), filepath.Join(dir, "record")
+	run(3, "of version 3", upkeep...)
+	sign(0, "FENCE", "fence")
+	run(3, "", upkeep...)
+	s.Check(os.WriteFile(draft, bytes.ReplaceAll(site.Must(os.ReadFile(draft)), []byte("#vouches "), []byte("# ")), 0o644))
+	sign(1, "it lists the base", "record")
+	run(3, "", upkeep...)
+	sign(0, "vouched in epoch 1 by", "record")
+	run(0, "", upkeep...)
+	s.Trust = filepath.Join(dir, "trust")
+	return chainOf(s).Current().Record
+}
+
 func TestBasesAreCarriedAcrossAChangeOfTrusteesAndARecovery(t *testing.T) {
 	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 4, Quorum: 3})
 	s.Enrol(s.Client(), "BEFORE")
@@ -71,19 +100,15 @@ func TestBasesAreCarriedAcrossAChangeOfTrusteesAndARecovery(t *testing.T) {
 	}
 	s.Check(s.Start(t.Context(), s.Mirrors[2]))
 	s.Check(s.Wait(t.Context(), s.Mirrors[2]))
-	upkeep := func(flags ...string) *trust.Record {
-		t.Helper()
-		if out, status := s.Upkeep(flags...); status != 0 {
-			t.Fatal(out)
-		}
-		return chainOf(s).Current().Record
-	}
-	wantListed(s, upkeep("--roster", newBoard), 2, 40, sat)
+	wantListed(s, upkeepApart(s, "--roster", newBoard), 2, 40, sat)
 	s.Enrol(s.Client(), "BETWEEN")
 	if out, status := s.Upkeep("--newest-record"); status == 0 || !strings.Contains(out, "nothing would change") {
 		t.Fatalf("a second changeover: %s", out)
 	}
-	wantListed(s, upkeep("--drop-base", trusttest.Base(2).Digest.String()), 40, sat)
+	if out, status := s.Upkeep("--drop-base", trusttest.Base(2).Digest.String()); status != 0 {
+		t.Fatal(out)
+	}
+	wantListed(s, chainOf(s).Current().Record, 40, sat)
 
 	if out, _ := s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir); !strings.Contains(out, "--drop-base "+trusttest.Base(40).Digest.String()) {
 		t.Fatalf("the audit does not name the false base that is left: %s", out)
