@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/load"
 	"meridian.example/cadastre/rules"
@@ -79,6 +80,14 @@ func (b *board) setUp(ctx context.Context) (err error) {
 	if err := b.holdSittings(ctx); err != nil {
 		return err
 	}
+	// The witnesses that are down in the incident were up for the upkeep, which lists bases only once nearly all have shown that they can read that.
+	var down []*cluster.Node
+	for _, n := range in.expected.Down {
+		down = append(down, in.cluster.Witnesses[n])
+	}
+	if err := errors.Join(in.cluster.Start(ctx, down...), in.cluster.Wait(ctx, down...)); err != nil {
+		return err
+	}
 	if b.serving, err = in.serveAsBefore(ctx); err != nil {
 		return fmt.Errorf("starting the registry as the intruder left it: %w", err)
 	}
@@ -89,7 +98,7 @@ func (b *board) setUp(ctx context.Context) (err error) {
 	b.logBytes, err1 = in.Dir.EntryBytes(0, in.expected.Head.Size)
 	b.entryBytes, err2 = in.Dir.EntryBytes(b.result.Base, in.expected.Head.Size)
 	b.liar, err = in.startLyingMirror()
-	return errors.Join(err, err1, err2)
+	return errors.Join(err, err1, err2, in.cluster.Kill(down...))
 }
 
 // needs returns the bytes that a party cannot do without, and says what they are.
