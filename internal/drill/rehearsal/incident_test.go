@@ -74,7 +74,7 @@ func TestTheBoardsIncidentEndsRightThroughItsFaultsAndUpdates(t *testing.T) {
 	near := Means{Computer: Computer{Cores: 2, Memory: 4 << 30}, Link: link.Shape{Mbit: 1000, RoundTrip: time.Millisecond}}
 	r, err := RunIncident(t.Context(), IncidentOptions{
 		Dir: h.Dir, Log: h.Log, Binary: h.Binary, Replicas: 1, Order: CheckFirst, Operator: near, Member: near, Trustees: [3]Means{near, near, near},
-		Board: &BoardOptions{Sittings: 0, Sitter: near, Updates: 20},
+		Board: &BoardOptions{Sittings: 2, Sitter: near, Updates: 20},
 	})
 	if err != nil {
 		t.Fatal(err)
