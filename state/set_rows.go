@@ -15,7 +15,7 @@ func (s *State) OnlySets() *State {
 
 // EachSetRow visits the rows of AS sets in the order of their keys. Each lasts only during the call.
 func (s *State) EachSetRow(visit func(key, value []byte)) error {
-	return s.OnlySets().EachPair(func(k trie.Key, value []byte) { visit(k.Bytes[:k.Bits/8], value) })
+	return s.OnlySets().EachPair(SetRows(visit).Put)
 }
 
 // PutSetRow adds a row that EachSetRow gave.
@@ -23,6 +23,15 @@ func (b *Builder) PutSetRow(key, value []byte) { b.others.Add(trie.Whole(key), v
 
 // PutSetRow adds a row that EachSetRow gave. Call it before the rules are given x.
 func (x *Txn) PutSetRow(key, value []byte) { x.put(trie.Whole(key), value) }
+
+// SetRows are Pairs that pass on each row that is put, as EachSetRow does, and ignore the rest.
+type SetRows func(key, value []byte)
+
+// Put implements Pairs.
+func (put SetRows) Put(k trie.Key, value []byte) { put(k.Bytes[:k.Bits/8], value) }
+
+// Delete implements Pairs.
+func (SetRows) Delete(trie.Key) {}
 
 // WriteDifference makes the writes that turn one state into another, at a cost in proportion to what differs.
 func WriteDifference(was, is *State, to Pairs) {

@@ -29,12 +29,10 @@ func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	defer p.keeping.Wait()
 	played := p.playPastWaypoints(ctx, base)
 	p.sealCheck.end()
-	result, err := p.withSealed(p.completeTables(ctx, played))
-	p.tables, p.shards, p.sequence = nil, nil, nil // the second replay may need their memory
-	if fork := p.second.await(err); err == nil {
-		result.fork = fork
+	if p.second != nil {
+		return p.withSealed(p.completeBoth(ctx, played))
 	}
-	return result, err
+	return p.withSealed(p.completeTables(ctx, played))
 }
 
 // loadResult returns a pipeline whose tables and shards have base's state.
@@ -44,35 +42,61 @@ func (r *run) loadResult(base *Result) *pipeline {
 
 // loadTables is loadResult for a plan.
 func (r *run) loadTables(base *Result, plan *stage.Plan) *pipeline {
-	tables := holdings.NewTables()
-	effects := tables.Load(base.State, base.Opened)
-	p := r.newPipeline(base, plan, tables.NewSequence(plan, base.Tally))
-	p.tables, p.shards = tables, records.NewSet(plan, base.State, effects, r.heapRoom(), func() *state.Builder { return r.newBuilder(p.result.sharing) })
-	p.shards.Expect(r.Size - base.Size)
+	p, effects := r.loadHoldings(base, plan, base.State)
+	p.shards = records.NewSet(plan, base.State, effects, r.heapRoom(), p.newBaseBuilder)
+	if !r.keepsBase {
+		p.shards.Expect(r.Size - base.Size)
+	}
 	return p
 }
 
+// loadHoldings returns a pipeline that lacks only shards, and the effects that those need. upper is that of base's state.
+func (r *run) loadHoldings(base *Result, plan *stage.Plan, upper holdings.Upper) (*pipeline, stage.Effects) {
+	tables := holdings.NewTables()
+	effects := tables.Load(upper, base.Opened)
+	p := r.newPipeline(base, plan, tables.NewSequence(plan, base.Tally))
+	p.tables = tables
+	return p, effects
+}
+
+func (p *pipeline) newBaseBuilder() *state.Builder { return p.newBuilder(p.result.sharing) }
+
 // completeTables is complete, with the state.
 func (p *pipeline) completeTables(ctx context.Context, played error) (*Result, error) {
+	result, err := p.completeVerdicts(ctx, played)
+	if err != nil || p.onlyAuthority {
+		return result, err
+	}
+	return result, p.completeState(ctx, result)
+}
+
+// completeVerdicts is complete, with what the tables have counted.
+func (p *pipeline) completeVerdicts(ctx context.Context, played error) (*Result, error) {
 	result, err := p.complete(ctx, played)
 	if err != nil {
 		return nil, err
 	}
-	if p.onlyAuthority {
-		return result, nil
-	}
 	result.judgingCost = p.plan.CostLimit.Spent()
-	if p.allowance != nil {
+	if p.allowance != nil && !p.onlyAuthority {
 		result.count = &count{from: p.countFrom, titleStarts: p.shards.Shard(0).TitleStarts()}
 	}
-	err = p.putState(ctx, result, p.Building)
+	return result, nil
+}
+
+// completeState builds the state of what completeVerdicts gave, unless that would pass the allowance.
+func (p *pipeline) completeState(ctx context.Context, result *Result) error {
+	err := p.putState(ctx, result, p.Building)
+	if p.noteCost(result); errors.Is(err, ErrTooWide) { // the verdicts are complete
+		return nil
+	}
+	return err
+}
+
+// noteCost is for a result whose records have all been read for its state.
+func (p *pipeline) noteCost(result *Result) {
 	if result.cost = p.plan.CostLimit.Spent(); p.allowance != nil {
 		result.count.largestUncut = p.plan.CostLimit.LargestCut()
 	}
-	if errors.Is(err, ErrTooWide) { // the verdicts are complete
-		return result, nil
-	}
-	return result, err
 }
 
 // putState gives a result the state as it is now. show is as Observers.Building.

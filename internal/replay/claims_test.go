@@ -2,7 +2,9 @@ package replay
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/internal/base/spill"
@@ -53,6 +55,16 @@ func TestAFalseClaimIsListedWhateverFollowsAndWhereverAReplayPauses(t *testing.T
 	}
 	if got := s.remarksOf(followed); !maps.Equal(got, falseClaims) {
 		t.Errorf("entry by entry, the remarks are %v", got)
+	}
+}
+
+func TestTheReplayWithoutARulingKnowsTheFactsFromBeforeIt(t *testing.T) {
+	const honest = "\ta create alpha 10.1.0/24"
+	s := parseScript(t, strings.Replace(coveredTracks, honest, fmt.Sprintf("pass %d\nfirst: b details beta b\nstolen b first\n%s", ChunkSize, honest), 1))
+	job := s.job(s.size())
+	job.Pending, job.Second = s.ruling, &ample
+	if got := s.remarksOf(s.run(job).TakeFork().result); !maps.Equal(got, falseClaims) {
+		t.Errorf("the remarks are %v", got)
 	}
 }
 

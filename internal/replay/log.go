@@ -46,9 +46,12 @@ type Machine struct {
 	Shards int
 
 	// Tests set these to reach the paths of huge logs. Unless 0, pieceBytes replaces
-	// usualPiece, memory what allowed gives, room what heapRoom gives, and chunkWork what costlyChunk gives.
-	pieceBytes              int
-	memory, room, chunkWork int64
+	// usualPiece, memory what allowed gives, room what heapRoom gives, chunkWork what costlyChunk gives,
+	// and mostDiffering the limit of a difference.
+	pieceBytes                             int
+	memory, room, chunkWork, mostDiffering int64
+	// keepsBase has the shards take only the records that they need, and reloadsFork has the second replay load a state.
+	keepsBase, reloadsFork bool
 }
 
 // EndingAt returns the first size entries, without the epochs that begin later.

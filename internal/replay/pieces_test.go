@@ -39,6 +39,12 @@ func InMemory(job Job, bytes int64) Job {
 	return job
 }
 
+// Forking returns the job with one way to fork, and to compare the two replays.
+func Forking(job Job, keepsBase, reloadsFork bool, mostDiffering int64) Job {
+	job.keepsBase, job.reloadsFork, job.mostDiffering = keepsBase, reloadsFork, mostDiffering
+	return job
+}
+
 // InRoom returns the job with so many bytes for the records in its shards, and a part of that for each state.
 func InRoom(job Job, bytes int64) Job {
 	job.room = bytes

@@ -38,6 +38,8 @@ type pipeline struct {
 	sealCheck *sealCheck
 	// keeping hands over a waypoint, while the replay goes on.
 	keeping sync.WaitGroup
+	// lastKept is the size of the last waypoint, or else of the result that it went on from.
+	lastKept uint64
 
 	result Result
 	// lastChange is the index as of which tombstones are pruned in the end.
@@ -56,7 +58,7 @@ func (r *run) newPlan(shards int) *stage.Plan {
 
 // newPipeline adds to base, whose state the sequence goes on from.
 func (r *run) newPipeline(base *Result, plan *stage.Plan, sequence *holdings.Sequence) *pipeline {
-	p := &pipeline{run: r, plan: plan, result: *base, counted: base.Size, start: base.Size, end: r.Size}
+	p := &pipeline{run: r, plan: plan, result: *base, counted: base.Size, start: base.Size, lastKept: base.Size, end: r.Size}
 	p.result.bad, p.result.Gaps, p.result.fork = slices.Clip(base.bad), slices.Clone(base.Gaps), nil
 	p.result.count, p.result.Sealed, p.result.rulingStart, p.result.scans = nil, nil, nil, nil
 	p.result.State = nil // the stages have taken what they need of it

@@ -84,6 +84,9 @@ type Prior struct {
 	// inside From makes From's state unusable, so the replay starts at one of these instead.
 	Fallback  *Result
 	Waypoints Waypoints
+	// Unruled, if set, returns nil or a result for From's entries without a draft ruling. It spares a replay with
+	// Options.Second the building of any state, as From itself does if it is such a one.
+	Unruled func() *Result
 }
 
 // Observers hear of a replay as it goes. Any may be nil.

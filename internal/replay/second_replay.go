@@ -81,30 +81,76 @@ type secondReplay struct {
 	borrowed []*pendingChunk
 	ended    bool
 
-	// done is closed once fork is set, or is known to stay nil.
-	done chan struct{}
-	fork *Fork
+	// done is closed once fork is set, or is known to stay nil. Its result has no state yet: finished has the tables for that.
+	done     chan struct{}
+	fork     *Fork
+	finished *pipeline
 }
 
-// fork plays up to the size at which the ruling begins, and starts the second replay from the state there.
-func (p *pipeline) fork(ctx context.Context, size uint64, startSecond func(from *Result)) error {
-	base, err := p.playUpTo(ctx, size)
+// fork plays from base up to the size at which the ruling begins. It returns what gives the pipeline of the second replay.
+func (p *pipeline) fork(ctx context.Context, base *Result, size uint64) (load func() *pipeline, err error) {
+	if size > base.Size {
+		if base, err = p.playUpTo(ctx, size); err != nil {
+			return nil, err
+		}
+		// To build and save a record takes as long as to replay two entries, which is all that the waypoint could spare.
+		if p.KeepWaypoint != nil && int64(size-p.lastKept) > 2*p.records() || p.needsReference(base.sharing) {
+			if err := p.putForkState(ctx, base); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if second, err := p.copyForSecond(base); second != nil || err != nil {
+		return func() *pipeline { return second }, err
+	}
+	if base.State == nil {
+		if err := p.putForkState(ctx, base); err != nil {
+			return nil, err
+		}
+	}
+	p.shards.Rebase(base.State) // to make room, and since only sets over one base can be compared
+	r, lastChange := p.withoutRuling(), p.lastChange
+	return func() *pipeline {
+		second := r.loadTables(base, p.secondPlan)
+		second.lastChange = lastChange
+		return second
+	}, nil
+}
+
+// putForkState gives the result at the fork its state, and keeps it as a waypoint.
+func (p *pipeline) putForkState(ctx context.Context, base *Result) error {
+	err := p.putWaypointState(ctx, base)
 	if err == nil {
-		err = p.putWaypointState(ctx, base)
+		p.keepWaypoint(new(*base))
 	}
-	if err != nil {
-		return err
+	return err
+}
+
+// copyForSecond returns the second pipeline with a copy of the tables as they are now, or nil if there is no room for that.
+// base is the result so far, and needs no state.
+func (p *pipeline) copyForSecond(base *Result) (_ *pipeline, err error) {
+	if p.reloadsFork {
+		return nil, nil
 	}
-	waypoint := *base
-	startSecond(base)
-	p.keepWaypoint(&waypoint)
-	return nil
+	p.plan.CostLimit.Done = nil // that of the play is closed
+	p.shards.EachOrder(p.tables.PutOrdered)
+	second, effects := p.withoutRuling().loadHoldings(base, p.secondPlan, p.tables)
+	second.lastChange = p.lastChange
+	second.shards, err = p.shards.Fork(p.secondPlan, p.lastChange, p.Size-base.Size, effects, second.newBaseBuilder)
+	if err == nil && second.shards != nil && second.history != nil && base.State == nil {
+		second.history, err = p.history.Copy(p.Scratch)
+	}
+	if err != nil || second.shards == nil {
+		second.sequence.Finish()
+		return nil, err
+	}
+	return second, nil
 }
 
 // withoutRuling is the run of the second replay.
 func (p *pipeline) withoutRuling() *run {
 	r := *p.run
-	log := Log{Size: p.Size, Epochs: p.Epochs, Rules: p.Rules, Machine: Machine{Scratch: p.Scratch, Workers: p.Workers}}
+	log := Log{Size: p.Size, Epochs: p.Epochs, Rules: p.Rules, Machine: Machine{Scratch: p.Scratch, Workers: p.Workers, keepsBase: p.keepsBase}}
 	r.job = UnruledOptions{Allowance: *p.Second, CountFrom: p.Pending.Reach()}.job(log)
 	r.ruled = r.withDraft()
 	return &r
@@ -116,21 +162,23 @@ func (p *pipeline) planSecond() {
 	p.secondPlan.Seed = p.plan.Seed // the scan shares out the records by the first plan
 }
 
-// startSecond starts the replay without the ruling, from the result up to the fork.
-func (p *pipeline) startSecond(ctx context.Context, base *Result) *secondReplay {
-	p.shards.ShareRoom(base.State)
-	r, plan := p.withoutRuling(), p.secondPlan
+// startSecond starts the replay without the ruling, from the fork.
+func (p *pipeline) startSecond(ctx context.Context, load func() *pipeline) *secondReplay {
+	plan := p.secondPlan
 	ctx, stop := context.WithCancelCause(ctx)
-	s := &secondReplay{plan: plan, queue: newChunkQueue(plan, base.Size, mostInFlight, nil), stop: stop, done: make(chan struct{})}
+	s := &secondReplay{plan: plan, queue: newChunkQueue(plan, p.counted, mostInFlight, nil), stop: stop, done: make(chan struct{})}
 	s.queue.passOn = s.giveBack
 	go func() {
 		defer close(s.done)
-		second := r.loadTables(base, plan)
+		second := load()
 		played := second.drive(ctx, s.queue, mostInFlight/usualChunk, nil, second.shardAppliers())
 		s.end()
-		result, err := second.completeTables(ctx, played)
+		result, err := second.completeVerdicts(ctx, played)
+		if err == nil {
+			s.finished = second
+		}
 		if err == nil || errors.Is(err, ErrTooWide) {
-			s.fork = &Fork{countFrom: r.countFrom, allowance: *r.allowance, result: result}
+			s.fork = &Fork{countFrom: second.countFrom, allowance: *second.allowance, result: result}
 		}
 	}()
 	return s
@@ -198,15 +246,12 @@ func (s *secondReplay) weighFallen(lists [][]stage.Skip) {
 	}
 }
 
-// await returns the outcome, if there is one. It stops the second replay if the first has failed.
-func (s *secondReplay) await(failed error) *Fork {
-	if s == nil {
-		return nil
-	}
+// await returns the outcome, if there is one, and the pipeline if that has a result. It stops the second replay if the first has failed.
+func (s *secondReplay) await(failed error) (*pipeline, *Fork) {
 	if failed != nil {
 		s.stop(failed)
 	}
 	<-s.done
 	s.stop(nil)
-	return s.fork
+	return s.finished, s.fork
 }

@@ -41,15 +41,26 @@ func (s *sharing) follow(stored *state.State) {
 }
 
 // stateBytes is about the size of the state as it is now, rounded up.
-func (p *pipeline) stateBytes() (bytes int64) {
-	const every, eachRecord = 128, 256
-	p.shards.Final(p.lastChange).Sample(every, func(number.Range) { bytes += every * eachRecord })
-	return bytes + every*eachRecord
+func (p *pipeline) stateBytes() int64 {
+	const eachRecord = 256
+	return p.records() * eachRecord
+}
+
+// records is about how many the state has now, rounded up.
+func (p *pipeline) records() (count int64) {
+	const every = 128
+	p.shards.Final(p.lastChange).Sample(every, func(number.Range) { count += every })
+	return count + every
+}
+
+// needsReference reports whether a waypoint that shares as s does should begin a reference.
+func (p *pipeline) needsReference(s sharing) bool {
+	return s.file == nil && p.KeepWaypoint != nil && !p.ForLookups && p.stateBytes() > storageRoom(p.heapRoom())
 }
 
 // putWaypointState is putState for a result from which the pipeline goes on. It begins a reference if one is lacking.
 func (p *pipeline) putWaypointState(ctx context.Context, waypoint *Result) (err error) {
-	if waypoint.sharing.file == nil && p.KeepWaypoint != nil && !p.ForLookups && p.stateBytes() > storageRoom(p.heapRoom()) {
+	if p.needsReference(waypoint.sharing) {
 		if waypoint.sharing.file, err = reference.Create(cmp.Or(p.Scratch, os.TempDir())); err != nil {
 			return err
 		}

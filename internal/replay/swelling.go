@@ -29,6 +29,14 @@ func (b buckets) note(name entry.Name, rec rules.Record) {
 	}
 }
 
+// with returns the union of two sets, or nil if b is nil.
+func (b buckets) with(more buckets) buckets {
+	if b = maps.Clone(b); b != nil {
+		maps.Copy(b, more)
+	}
+	return b
+}
+
 // swollenBuckets is rules.SwollenBuckets of the result's state.
 func (r *Result) swollenBuckets() (map[number.Range]int, error) {
 	if r.bulky == nil {

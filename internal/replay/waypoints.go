@@ -78,7 +78,7 @@ func (p *pipeline) playPastWaypoints(ctx context.Context, base *Result) error {
 		p.planSecond()
 	}
 	// The second replay outlasts the scan, and so has a context that does.
-	startSecond := func(from *Result) { p.second = p.startSecond(ctx, from) }
+	startSecond := func(load func() *pipeline) { p.second = p.startSecond(ctx, load) }
 	plays := func(scanning context.Context) error { return p.playWithPauses(scanning, base, startSecond) }
 	// Scanners that run on through a pause have their chunks in memory while a state is built.
 	if int64(p.scanLimits().inFlight())*usualChunk > p.heapRoom()/16 {
@@ -87,7 +87,7 @@ func (p *pipeline) playPastWaypoints(ctx context.Context, base *Result) error {
 	return p.whileScanning(ctx, p.Size, plays)
 }
 
-func (p *pipeline) playWithPauses(ctx context.Context, base *Result, startSecond func(from *Result)) error {
+func (p *pipeline) playWithPauses(ctx context.Context, base *Result, startSecond func(load func() *pipeline)) error {
 	fork, forks := forkSize(p.Pending.Reach()), p.secondPlan != nil
 	sizes := p.newWaypoints(base.Size)
 	for i, size := range sizes {
@@ -118,12 +118,12 @@ func (p *pipeline) playWithPauses(ctx context.Context, base *Result, startSecond
 	if err := p.playPastBases(ctx, lastPause); err != nil {
 		return err
 	}
-	if forks && fork == base.Size {
-		startSecond(base)
-	} else if forks {
-		if err := p.fork(ctx, fork, startSecond); err != nil {
+	if forks {
+		load, err := p.fork(ctx, base, fork)
+		if err != nil {
 			return err
 		}
+		startSecond(load)
 	}
 	p.stopAt(p.Size)
 	return p.play(ctx)
@@ -168,6 +168,7 @@ func (p *pipeline) keepWaypoint(waypoint *Result) {
 		return
 	}
 	p.keeping.Wait()
+	p.lastKept = waypoint.Size
 	p.keeping.Go(func() {
 		// A swollen one would lack the remarks on that, and so would a replay that went on from it.
 		if !waypoint.isSwollen() {

@@ -171,7 +171,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	}
 	// The replay without the ruling is the same for every ruling of one reach.
 	if earlier == nil || counted == nil || counted() == nil || counted().Size < earlier.Tree.Size {
-		options.Second = new(ruling.Allowance(a.Allowance, r.input.Size))
+		options.Second, options.Unruled = new(ruling.Allowance(a.Allowance, r.input.Size)), a.expectUnruled(from, f.Ruling.Reach())
 	}
 	options.Bases = a.basesToCompare(comparing, earlier != nil)
 	if err := a.replay(ctx, options, r, earlier, read, docs); err != nil {
@@ -294,7 +294,7 @@ func (a *Auditor) replay(ctx context.Context, options replay.Options, r *Result,
 	meter := a.replayMeter(ctx, read, min(r.Findings.Resumed, options.Pending.Reach()))
 	options.Progress = meter.Set
 	r.options = options
-	r.options.KeepWaypoint, r.options.Scanned, r.options.Second, r.options.Bases = nil, nil, nil, nil // they are for this replay alone
+	r.options.KeepWaypoint, r.options.Scanned, r.options.Second, r.options.Bases, r.options.Unruled = nil, nil, nil, nil, nil // they are for this replay alone
 	r.Replay, err = replay.Replay(ctx, r.input, options)
 	meter.Stop()
 	if errors.Is(err, replay.ErrFilled) {

@@ -88,6 +88,20 @@ func (a *Auditor) expectCounted(dir string, held *saved.Progress, tree *stitch.T
 	return saved.ExpectUnruled(dir, a.Chain.ID(), tree, reach)
 }
 
+// expectUnruled returns replay.Prior.Unruled, and starts to read the saved one if the earlier progress has none.
+func (a *Auditor) expectUnruled(from *start, reach uint64) func() *replay.Result {
+	switch earlier, tree := from.earlier, from.kept.Tree; {
+	case earlier == nil || earlier.Tree.Size != tree.Size() || reach >= tree.Size():
+		return nil
+	case earlier.Unruled != nil:
+		return func() *replay.Result { return earlier.Unruled }
+	case earlier.Draft.IsZero() && earlier.Replay.State != nil:
+		return nil // it is the replay's From
+	default:
+		return saved.ExpectWithoutDraft(from.kept.Dir, a.Chain.ID(), tree)
+	}
+}
+
 // recallHearing gives a hearing what the one before it found.
 func (a *Auditor) recallHearing(h *ruling.Hearing, earlier *saved.Progress, counted func() *replay.Result) {
 	h.Counted = counted

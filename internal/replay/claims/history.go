@@ -54,6 +54,15 @@ func NewHistory(base *state.State, start uint64, scratch string) *History {
 	return &History{base: base, start: start, lists: spill.New(scratch), firstUnseen: math.MaxUint64}
 }
 
+// Copy returns a history of the same entries, to which other notes can be added.
+func (h *History) Copy(scratch string) (*History, error) {
+	c := NewHistory(h.base, h.start, scratch)
+	for list := h.lists.At(0); !list.Done(); list.Next() {
+		c.Add(list.Record)
+	}
+	return c, h.lists.Err()
+}
+
 // Add takes a copy of some notes.
 func (h *History) Add(notes stage.Notes) {
 	h.lists.Add(uint64(h.lists.Len()), notes)

@@ -9,9 +9,12 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// Load fills empty tables from a state in which so many epochs were opened. It returns the
+// An Upper has the layers above the records. It is a state, or other tables.
+type Upper interface{ CopyUpper(state.UpperWriter) }
+
+// Load fills empty tables from layers in which so many epochs were opened. It returns the
 // effects that bring an empty shard of the records to the same point.
-func (t *Tables) Load(from *state.State, opened int) stage.Effects {
+func (t *Tables) Load(from Upper, opened int) stage.Effects {
 	v := &view{tables: t, alone: true, importing: true}
 	for range opened {
 		v.note(stage.Effect{Kind: stage.Opened})

@@ -81,6 +81,18 @@ func (s *holderShard) rolesOf(id *entry.HolderID, hash uint32, key *sig.PublicKe
 	return 0
 }
 
+// contact returns a live one, a tombstone or zero. It is given the holder's hash.
+func (s *holderShard) contact(holderHash uint32, k *contactKey) rules.Contact {
+	hash := hashContact(holderHash, &k.key)
+	if c := s.contacts.Find(hash, k); c != nil {
+		return c.Value
+	}
+	if c := s.removed.Find(hash, k); c != nil {
+		return c.Value.contact()
+	}
+	return rules.Contact{}
+}
+
 // NewTables returns the state before the founding.
 func NewTables() *Tables {
 	t := &Tables{meta: new(rules.Meta), orders: map[rules.Subject]entry.Stamp{}, handles: handles{}, imported: map[entry.HolderID]struct{}{}}
@@ -135,51 +147,64 @@ func (h handles) HoldersByHandle(handle string) (holders []entry.HolderID) {
 	return holders
 }
 
-// Put gives the builder all that the tables hold, on many cores.
-func (t *Tables) Put(builder *state.Builder) {
+// Put gives a writer all that the tables hold, from many goroutines.
+func (t *Tables) Put(to state.UpperWriter) {
 	var wait sync.WaitGroup
 	defer wait.Wait()
+	t.put(to, wait.Go)
+}
+
+// CopyUpper is as for a state.
+func (t *Tables) CopyUpper(to state.UpperWriter) { t.put(to, func(part func()) { part() }) }
+
+// put has run call each part of the work, and each holder's before any that names it.
+func (t *Tables) put(to state.UpperWriter, run func(part func())) {
+	to.PutMeta(*t.meta)
 	for _, s := range t.shards {
-		s.put(builder, &wait)
+		s.put(to, run)
 	}
 	for i, family := range number.Families {
 		for some := range slices.Chunk(slices.Collect(t.holdings[i].Overlapping(family.All())), 1<<10) {
-			wait.Go(func() {
+			run(func() {
 				for _, s := range some {
-					builder.PutHolding(unpack(s))
+					to.PutHolding(unpack(s))
 				}
 			})
 		}
 	}
-	builder.PutMeta(*t.meta)
 	for s, stamp := range t.orders {
-		builder.PutOrdered(s, stamp)
+		to.PutOrdered(s, stamp)
 	}
 }
 
-func (s *holderShard) put(builder *state.Builder, wait *sync.WaitGroup) {
+func (s *holderShard) put(to state.UpperWriter, run func(part func())) {
+	run(func() {
+		for _, page := range s.holders.Pages() {
+			for i := range page {
+				to.PutHolder(page[i].Key, page[i].Value.Holder)
+			}
+		}
+		for m := range s.marks {
+			to.PutMark(m)
+		}
+	})
+	putContact := func(k *contactKey, c rules.Contact) {
+		if c != (rules.Contact{}) { // or else its cell is vacant
+			to.PutContact(k.holder, k.key, c)
+		}
+	}
 	for _, page := range s.contacts.Pages() {
-		wait.Go(func() {
-			for _, c := range page {
-				builder.PutContact(c.Key.holder, c.Key.key, c.Value)
+		run(func() {
+			for i := range page {
+				putContact(&page[i].Key, page[i].Value)
 			}
 		})
 	}
 	for _, page := range s.removed.Pages() {
-		wait.Go(func() {
-			for _, c := range page {
-				builder.PutContact(c.Key.holder, c.Key.key, c.Value.contact())
+		run(func() {
+			for i := range page {
+				putContact(&page[i].Key, page[i].Value.contact())
 			}
 		})
 	}
-	wait.Go(func() {
-		for _, page := range s.holders.Pages() {
-			for i := range page {
-				builder.PutHolder(page[i].Key, page[i].Value.Holder)
-			}
-		}
-		for m := range s.marks {
-			builder.PutMark(m)
-		}
-	})
 }

@@ -239,15 +239,7 @@ func (v *view) Contact(id entry.HolderID, key sig.PublicKey) rules.Contact {
 		return rules.Contact{Roles: v.standIns.rolesOf(c, &key)}
 	}
 	s, _ := v.find(&id)
-	k := contactKey{id, key}
-	hash := hashContact(v.lastHash, &key)
-	if c := s.contacts.Find(hash, &k); c != nil {
-		return c.Value
-	}
-	if c := s.removed.Find(hash, &k); c != nil {
-		return c.Value.contact()
-	}
-	return rules.Contact{}
+	return s.contact(v.lastHash, &contactKey{id, key})
 }
 
 // Contacts scans a whole shard. Only the trustees can cause that.

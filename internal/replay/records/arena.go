@@ -31,6 +31,23 @@ type class struct{ pages, free []uint32 }
 
 func (a *arena) memory() int64 { return int64(len(a.pages))*pageUnits*unitSize + a.largeBytes }
 
+// clone returns an arena with the same blocks under the same numbers.
+func (a *arena) clone() arena {
+	c := *a
+	c.pages, c.spare, c.large, c.largeBytes = slices.Clone(a.pages), slices.Clone(a.spare), slices.Clone(a.large), 0
+	for i, page := range c.pages {
+		c.pages[i] = slices.Clone(page)
+	}
+	for i, class := range c.classes {
+		c.classes[i].pages, c.classes[i].free = slices.Clone(class.pages), slices.Clone(class.free)
+	}
+	for i, block := range c.large {
+		c.large[i] = slices.Clone(block)
+		c.largeBytes += int64(cap(c.large[i]))
+	}
+	return c
+}
+
 func unitsOf(size int) int { return (size + unitSize - 1) / unitSize }
 
 func pop(list *[]uint32) uint32 {

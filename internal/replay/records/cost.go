@@ -82,10 +82,8 @@ func runsIn(ranges []number.Range) (runs int64) {
 
 // TitleStarts lists the first number of each title, in order. Every shard of a replay has the same.
 func (s *Shard) TitleStarts() (starts []number.Range) {
-	for _, family := range number.Families {
-		for t := range s.upper.titles.Overlapping(family.All()) {
-			starts = append(starts, number.Single(family, t.Range.First))
-		}
+	for t := range s.upper.allTitles {
+		starts = append(starts, number.Single(t.Range.Family, t.Range.First))
 	}
 	return starts
 }

@@ -27,20 +27,35 @@ type Set struct {
 // NewSet returns the shards of a plan, which go on from a state. effects lead to its upper layers. They
 // keep the live heap within room bytes, as far as they can. newBuilder must return one that stores what it builds.
 func NewSet(plan *stage.Plan, from *state.State, effects stage.Effects, room int64, newBuilder func() *state.Builder) *Set {
-	all := &Set{plan: plan, base: from, newBuilder: newBuilder, gauge: gauge{room: room}}
-	for n := range plan.Shards {
-		all.shards = append(all.shards, New(plan, n))
-	}
-	all.each(func(s *Shard) {
-		s.Apply(new(stage.Chunk), new(stage.Batch), effects)
-		maps.Insert(s.upper.orders, from.Orders())
-		s.rebase(from)
-	})
+	all := newEmptySet(plan, from, effects, room, newBuilder)
+	all.each(func(s *Shard) { maps.Insert(s.upper.orders, from.Orders()) })
 	all.shards[stage.SetShard].sets = from.OnlySets().Begin()
 	if plan.Seals {
 		all.startSealing()
 	}
 	return all
+}
+
+// newEmptySet is NewSet for shards that take only records from a state.
+func newEmptySet(plan *stage.Plan, base *state.State, effects stage.Effects, room int64, newBuilder func() *state.Builder) *Set {
+	all := &Set{plan: plan, base: base, newBuilder: newBuilder, gauge: gauge{room: room}}
+	for n := range plan.Shards {
+		all.shards = append(all.shards, New(plan, n))
+	}
+	all.each(func(s *Shard) {
+		s.Apply(new(stage.Chunk), new(stage.Batch), effects)
+		s.rebase(base)
+	})
+	return all
+}
+
+func (all *Set) liesOverBase() bool { return all.shards[0].base != nil }
+
+// baseRecords is about how many the base has.
+func (all *Set) baseRecords() (count int64) {
+	const every = 128
+	all.base.SampleRecords(every, func(number.Range) { count += every })
+	return count
 }
 
 func (all *Set) each(do func(*Shard)) {
@@ -54,16 +69,14 @@ func (all *Set) each(do func(*Shard)) {
 // Expect is told how many entries will follow. To take one record from the base costs as much as
 // to take ten in a pass over all of them. So if many will be needed, and all fit, it takes them now.
 func (all *Set) Expect(entries uint64) {
-	const every, eachRecord = 128, 400
-	var count int64
-	all.base.SampleRecords(every, func(number.Range) { count += every })
-	if _, spare := all.gauge.read(); count < 6*int64(entries) && 2*count*eachRecord < spare {
+	count := all.baseRecords()
+	if _, spare := all.gauge.read(); count < 6*int64(entries) && 2*count*eachAdopted < spare {
 		all.adoptAll(int(count))
 	}
 }
 
-// rebase empties the shards. base must have all of their records.
-func (all *Set) rebase(base *state.State) {
+// Rebase empties the shards, between two chunks. base must have all of their records.
+func (all *Set) Rebase(base *state.State) {
 	all.base = base
 	used, _ := all.gauge.read()
 	all.gauge.add(-used)
@@ -99,16 +112,9 @@ func (all *Set) makeRoom() error {
 	}
 	base, err := all.newBuilder().BuildWith(source{all, func(_ *reader, _ *record, packed rules.Record, _ *entry.Name) rules.Record { return packed }})
 	if err == nil {
-		all.rebase(base)
+		all.Rebase(base)
 	}
 	return err
-}
-
-// ShareRoom is told, between two chunks, that another replay is about to start. now is the state as of there.
-func (all *Set) ShareRoom(now *state.State) {
-	if used, spare := all.gauge.read(); spare < used/2 { // or it would soon write a base much like this one
-		all.rebase(now)
-	}
 }
 
 // Final has the records as the state does after the change at index. No shard may go on while it is read.
@@ -117,6 +123,13 @@ func (all *Set) Final(index uint64) stage.Lower {
 	return source{all, func(d *reader, r *record, packed rules.Record, name *entry.Name) rules.Record {
 		return d.charged(r, packed, name, index)
 	}}
+}
+
+// finalSets has the rows of AS sets as the state does after the change at index.
+func (all *Set) finalSets(index uint64) *state.State {
+	s := all.shards[stage.SetShard]
+	s.pruneSets(index)
+	return s.sets.Commit()
 }
 
 // EachOrder is Shard.EachOrder for all of them.

@@ -93,16 +93,36 @@ func (s *Progress) readNamed(dir string) documents.Named {
 // ExpectUnruled starts to read the replay without a ruling of this reach, if dir has one. The function
 // that it returns waits for that, and gives nil unless it is whole and the tree is proven to contain it.
 func ExpectUnruled(dir string, registry entry.Hash, tree *stitch.Tree, reach uint64) func() *replay.Result {
-	read := sync.OnceValue(func() *replay.Result {
-		if s, err := peek(dir, workdir.UnruledFile); err != nil || s.Reach != reach {
-			return nil
-		}
-		s, err := Read(dir, workdir.UnruledFile)
-		if err != nil || s.Fits(registry, tree) != nil {
-			return nil
-		}
-		return s.Replay
+	return expect(func() *replay.Result {
+		return readIf(dir, workdir.UnruledFile, registry, tree, func(s *Progress) bool { return s.Reach == reach })
 	})
-	go read()
-	return read
+}
+
+// ExpectWithoutDraft is ExpectUnruled for a replay of all the tree without any draft ruling, whatever it has counted.
+func ExpectWithoutDraft(dir string, registry entry.Hash, tree *stitch.Tree) func() *replay.Result {
+	isWanted := func(s *Progress) bool { return s.Draft.IsZero() && s.Tree.Size == tree.Size() }
+	return expect(func() *replay.Result {
+		if r := readIf(dir, workdir.ProgressFile, registry, tree, isWanted); r != nil {
+			return r
+		}
+		return readIf(dir, workdir.UnruledFile, registry, tree, isWanted)
+	})
+}
+
+func expect(read func() *replay.Result) func() *replay.Result {
+	once := sync.OnceValue(read)
+	go once()
+	return once
+}
+
+// readIf returns the replay in a file if its header is wanted and the tree contains it, or else nil.
+func readIf(dir, name string, registry entry.Hash, tree *stitch.Tree, isWanted func(*Progress) bool) *replay.Result {
+	if s, err := peek(dir, name); err != nil || !isWanted(s) {
+		return nil
+	}
+	s, err := Read(dir, name)
+	if err != nil || s.Fits(registry, tree) != nil {
+		return nil
+	}
+	return s.Replay
 }
