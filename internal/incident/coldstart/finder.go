@@ -32,6 +32,9 @@ type Finder struct {
 	others  []basestore.Folder
 	sources provenlog.Sources
 	turns   fetch.Turns
+	// stateBytes is what StateBytes gave when the newest base was measured.
+	stateBytes uint64
+	measured   trust.BaseID
 	// knowsAny is the only field that another goroutine reads.
 	knowsAny atomic.Bool
 }
@@ -145,17 +148,21 @@ func (f *Finder) Describe(ctx context.Context, id trust.BaseID) (*bases.Base, er
 }
 
 // StateBytes returns the size of the pieces of the newest vouched base, or 0 if that is not known.
-func (f *Finder) StateBytes(ctx context.Context) (bytes uint64) {
+// It asks about each base once, since a silent mirror would otherwise hold up every turn of a trustee who waits.
+func (f *Finder) StateBytes(ctx context.Context) uint64 {
 	vouched := f.word.Vouched(rules.Ruling{})
-	if len(vouched) == 0 {
-		return 0
+	if len(vouched) == 0 || vouched[len(vouched)-1].BaseID == f.measured {
+		return f.stateBytes
 	}
-	b, err := f.Describe(ctx, vouched[len(vouched)-1].BaseID)
-	if err != nil {
-		return 0
+	newest := vouched[len(vouched)-1].BaseID
+	if b, err := f.Describe(ctx, newest); err == nil {
+		f.stateBytes = 0
+		for _, p := range b.Pieces {
+			f.stateBytes += uint64(p.Length)
+		}
 	}
-	for _, p := range b.Pieces {
-		bytes += uint64(p.Length)
+	if ctx.Err() == nil {
+		f.measured = newest
 	}
-	return bytes
+	return f.stateBytes
 }
