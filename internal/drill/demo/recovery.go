@@ -54,7 +54,7 @@ func (s *story) recover() error {
 		return err
 	}
 	s.say("Five clean replicas serve the recovered state under a new log key.")
-	return nil
+	return s.checkFromBase()
 }
 
 func (s *story) confirm() error {

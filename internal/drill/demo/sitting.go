@@ -3,6 +3,8 @@ package demo
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 
 	"meridian.example/cadastre/trust"
 )
@@ -30,5 +32,18 @@ func (s *story) sit() error {
 	if s.base == 0 {
 		return errors.New("the sittings have left no vouched base")
 	}
+	return nil
+}
+
+// checkFromBase has a trustee who has kept nothing recompute the recovery's record.
+func (s *story) checkFromBase() error {
+	var check struct{ Base *trust.SignedBase }
+	if _, err := s.cadastre(&check, "trustee", "check", filepath.Join(s.recoveryDir(), "record"), "--trust", s.cluster.Trust); err != nil {
+		return err
+	}
+	if check.Base == nil || check.Base.Size != s.base {
+		return fmt.Errorf("the check started from %v, and not from the base at entry %d", check.Base, s.base)
+	}
+	s.say("A trustee with an empty laptop gets the same roots, reading the log only from entry %d, for which %s vouched.", s.base, strings.Join(check.Base.Signers, ", "))
 	return nil
 }

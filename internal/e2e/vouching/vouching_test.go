@@ -292,9 +292,7 @@ func TestANewTrusteeSitsFromItsPredecessorsBase(t *testing.T) {
 	b.refuses("is not a trustee's in epoch 2", "trustee", "vouch", "--yes", "--key", retired, "--dir", t.TempDir())
 	b.Keys.Trustees[0] = successor
 	newcomer := b.sit(0, 0)
-	if newcomer.Size <= size {
-		t.Fatalf("its head is at %d", newcomer.Size)
-	}
+	b.startsAt(newcomer, size)
 	b.sit(0, 3)
 	b.sit(0, 4)
 	if newest := b.vouched(); newest[len(newest)-1].Size != newcomer.Size || newest[len(newest)-1].Epoch != 2 {
