@@ -25,7 +25,7 @@ func (s *story) recover() error {
 	if err := c.Kill(c.Witnesses[len(c.Witnesses)-witnessesDown:]...); err != nil {
 		return err
 	}
-	s.say("%d witnesses are down. No replica, backup or admin key is believed. Running cadastre recover:", witnessesDown)
+	s.say("%d witnesses are down. No replica, backup or admin key is believed. The operator runs cadastre recover.", witnessesDown)
 	logKeyFile, _, errLog := c.NewKey("recovered-log")
 	_, registrar, errRegistrar := c.NewKey("recovered-registrar")
 	if err := errors.Join(errLog, errRegistrar); err != nil {
@@ -35,8 +35,8 @@ func (s *story) recover() error {
 	for _, source := range append(s.replicaDirs(), s.path("backup")) {
 		args = append(args, "--source", source)
 	}
-	for _, key := range c.Keys.Trustees[:len(s.trustees)] {
-		args = append(args, "--trustee-key", key)
+	if err := s.haveSigned(args); err != nil {
+		return err
 	}
 	summary, err := s.cadastre(nil, args...)
 	if err != nil {
@@ -54,7 +54,7 @@ func (s *story) recover() error {
 		return err
 	}
 	s.say("Five clean replicas serve the recovered state under a new log key.")
-	return s.checkFromBase()
+	return nil
 }
 
 func (s *story) confirm() error {

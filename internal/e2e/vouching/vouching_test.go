@@ -4,14 +4,18 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/drill/populate"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/sitting"
@@ -99,6 +103,21 @@ func (b *board) refuses(words string, args ...string) {
 	if said, status := b.Text(append(args, "--trust", b.Trust)...); status != 1 || !strings.Contains(said, words) {
 		b.Errorf("%v: status %d, and not 1 and %q:\n%s", args, status, words, said)
 	}
+}
+
+// startUntil returns the rest of a command's standard error, once that has had some words.
+func (b *board) startUntil(cmd *exec.Cmd, words string) io.Reader {
+	b.Helper()
+	says := bufio.NewReader(site.Must(cmd.StderrPipe()))
+	b.Check(cmd.Start())
+	b.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() }) // unless it has ended
+	for said := ""; !strings.Contains(said, words); {
+		line, err := says.ReadString('\n')
+		if said += line; err != nil || strings.Contains(line, "WARNING: the mirrors") || strings.Contains(line, "is not sent") {
+			b.Fatalf("it does not say %q:\n%s", words, said)
+		}
+	}
+	return says
 }
 
 // sit has a trustee sit, in an empty directory unless the flags give one.
@@ -207,16 +226,7 @@ func TestTheMonitorSendsABaseThatItHasLongPassed(t *testing.T) {
 	dir := t.TempDir()
 	b.JSON(0, "audit", "--trust", b.Trust, "--dir", dir)
 	b.run(0, "bases", "publish", folder)
-	monitor := b.Command("audit", "--follow", "--trust", b.Trust, "--dir", dir)
-	says := bufio.NewReader(site.Must(monitor.StderrPipe()))
-	b.Check(monitor.Start())
-	defer func() { _, _ = monitor.Process.Kill(), monitor.Wait() }()
-	for said := ""; !strings.Contains(said, "the mirrors now have the base"); {
-		line, err := says.ReadString('\n')
-		if said += line; err != nil || strings.Contains(line, "vouched") {
-			t.Fatalf("the monitor says:\n%s", said)
-		}
-	}
+	b.startUntil(b.Command("audit", "--follow", "--trust", b.Trust, "--dir", dir), "the mirrors now have the base")
 	b.newestIs(size, 0, 1, 2)
 	b.startsAt(b.sit(0, 3), size)
 }
@@ -241,6 +251,42 @@ func TestASittingRaisesTheAlarmAtAColleaguesFalseBase(t *testing.T) {
 	}
 }
 
+// draftRecovery fences the registry. It returns the record's path, and what opens the epoch once that is signed.
+func (b *board) draftRecovery() (record string, open func()) {
+	recovery := []string{"recover", "--trust", b.Trust, "--dir", b.AuditDir, "--log-key", b.NewLogKey, "--pool-key", b.NewPoolKey}
+	b.JSON(3, recovery...)
+	for _, key := range b.Keys.Trustees[:3] {
+		b.run(0, "trustee", "sign", filepath.Join(b.AuditDir, "fence"), "--key", key, "--yes")
+	}
+	b.JSON(3, recovery...)
+	return filepath.Join(b.AuditDir, "record"), func() {
+		b.JSON(0, recovery...)
+		b.Serve()
+	}
+}
+
+func TestTheLastCheckSendsALargeBaseOnlyOnceTheEpochIsOpen(t *testing.T) {
+	t.Parallel()
+	manifest := filepath.Join(t.TempDir(), "manifest")
+	if err := site.Must(populate.Manifest(90_000, 500, 1)).Save(manifest); err != nil {
+		t.Fatal(err)
+	}
+	b := &board{Site: site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 4, Quorum: 3, Imports: []string{manifest}})}
+	b.StopReplicas()
+	record, open := b.draftRecovery()
+	for _, key := range b.Keys.Trustees[:2] {
+		b.run(0, "trustee", "check", record, "--key", key, "--yes")
+	}
+	last := b.Command("trustee", "check", record, "--trust", b.Trust, "--key", b.Keys.Trustees[2])
+	last.Stdin = strings.NewReader("yes\n")
+	says := b.startUntil(last, "send the record back now")
+	open()
+	if rest := string(site.Must(io.ReadAll(says))); last.Wait() != nil || !strings.Contains(rest, "sending the base") {
+		t.Fatalf("it goes on to say:\n%s", rest)
+	}
+	b.newestIs(site.Must(trust.ParseRecord(site.Must(os.ReadFile(record)))).Head.Size, 0, 1, 2)
+}
+
 func TestAForgeryIsNotLaunderedAndTheRecoveryVouchesForItsHead(t *testing.T) {
 	b := newBoard(t)
 	b.StopReplicas()
@@ -254,21 +300,15 @@ func TestAForgeryIsNotLaunderedAndTheRecoveryVouchesForItsHead(t *testing.T) {
 	b.newestIs(size, 0, 1, 2)
 	_, head := b.forge("192.0.2.0/24")
 
-	recovery := []string{"recover", "--trust", b.Trust, "--dir", b.AuditDir, "--log-key", b.NewLogKey, "--pool-key", b.NewPoolKey}
-	b.JSON(3, recovery...)
-	for _, key := range b.Keys.Trustees[:3] {
-		b.run(0, "trustee", "sign", filepath.Join(b.AuditDir, "fence"), "--key", key, "--yes")
-	}
-	b.JSON(3, recovery...)
-	record, offline, stick := filepath.Join(b.AuditDir, "record"), t.TempDir(), t.TempDir()
+	record, open := b.draftRecovery()
+	offline, stick := t.TempDir(), t.TempDir()
 	for _, key := range b.Keys.Trustees[:2] {
 		b.startsAt(b.run(0, "trustee", "check", record, "--key", key, "--yes"), size)
 	}
 	b.run(0, "trustee", "check", record, "--dir", offline)
 	b.run(0, "trustee", "sign", record, "--key", b.Keys.Trustees[2], "--yes")
 	b.run(0, "bases", "sign", filepath.Join(offline, sitting.ComputedFile), "--key", b.Keys.Trustees[2], "--out", stick, "--yes")
-	b.JSON(0, recovery...)
-	b.Serve()
+	open()
 	if slices.ContainsFunc(b.vouched(), func(r row) bool { return r.Size == head }) {
 		t.Fatal("a signature on the record counts as a vouch")
 	}
@@ -285,9 +325,9 @@ func TestANewTrusteeSitsFromItsPredecessorsBase(t *testing.T) {
 	successor, _, err := b.NewKey("successor")
 	b.Check(err)
 	b.Check(os.WriteFile(roster, []byte(strings.Replace(found.PresentRoster(b.Founding), public(retired), public(successor), 1)), 0o644))
-	replica := b.Replicas[0]
-	b.run(0, "operator", "upkeep", "--dir", t.TempDir(), "--roster", roster, "--key", b.Keys.Operator, "--replica", public(replica.Key)+"@"+replica.Peer,
-		"--trustee-key", retired, "--trustee-key", b.Keys.Trustees[1], "--trustee-key", b.Keys.Trustees[2])
+	if said, status := b.Upkeep("--roster", roster); status != 0 {
+		t.Fatal(said)
+	}
 	b.grow()
 	b.refuses("is not a trustee's in epoch 2", "trustee", "vouch", "--yes", "--key", retired, "--dir", t.TempDir())
 	b.Keys.Trustees[0] = successor

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -20,8 +21,14 @@ import (
 // without the ruling, for one that is being replaced, and for two bases' compressed pieces.
 const statesOnDisk = 4
 
+// firstSittingRoom is what a sitting on a long log may need for states and pieces, while no base shows how large those are.
+const firstSittingRoom = 20e9
+
 // sizeOwnCopy lets the own copy take all the disk that the states do not need, if a base shows how large those are.
 func (a *Auditor) sizeOwnCopy(ctx context.Context, read *provenlog.Log, start uint64) {
+	if a.Purpose == ForSitting && read.Tree.Size() > bases.Stride {
+		read.LeaveFree(firstSittingRoom)
+	}
 	if a.Bases == nil {
 		return
 	}
