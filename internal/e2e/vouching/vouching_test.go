@@ -64,8 +64,7 @@ func (b *board) grow() {
 	b.holders++
 	c := b.Client()
 	b.Enrol(c, fmt.Sprint("HOLDER-", b.holders))
-	size := c.Head().Number.Size
-	for mirror.AwaitSaved(b.Context(), b.Mirrors[0].URL, size) != nil {
+	for mirror.AwaitSaved(b.Context(), b.Mirrors[0].URL, c.Head().Number.Size) != nil {
 		b.Check(b.Context().Err())
 	}
 }
@@ -76,11 +75,7 @@ func (b *board) forge(block string) (index, size uint64) {
 	defer func() { b.Check(in.Close()) }()
 	index = in.Size()
 	site.Must(in.Log(&entry.AddNumbers{Range: site.Block(block)}, site.Keys{sig.GenerateKey()}))
-	saved := b.Save(in).Signed
-	for _, m := range b.Mirrors {
-		site.Post(m.URL+"/add-cosigned", saved.Bytes())
-	}
-	return index, saved.Size
+	return index, b.Save(in).Signed.Size // No mirror is sent the whole note.
 }
 
 // sitInTurn has three trustees sit, and returns the first one's head. An idle log grows too, by its seals.

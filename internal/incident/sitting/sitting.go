@@ -12,8 +12,11 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/bases"
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/mirror/basekeep"
 	"meridian.example/cadastre/trust"
 )
@@ -28,14 +31,11 @@ type Sitting struct {
 // Sit replays the log to its newest saved checkpoint, from the best vouched base. known are the good vouches so far.
 // The auditor must have learned the chain, and its directory must be claimed.
 func Sit(ctx context.Context, a *audit.Auditor, known []*trust.Vouch) (*Sitting, error) {
-	s, err := a.SavedHead(ctx)
+	s, err := savedHead(ctx, a)
 	if err != nil {
 		return nil, err
 	}
-	if s.Head.SavedNote == nil || s.Head.Saved == 0 {
-		return nil, errors.New("no source shows a fully cosigned checkpoint, and a sitting vouches for nothing else: sit once the replicas have saved a round")
-	}
-	sizes := sizesToCompute(a.Chain, known, s.Head.Saved)
+	sizes := sizesToCompute(a.Chain, known, s.Head.Tree.Size())
 	d, err := openDesk(a, a.Chain.Current().Record)
 	if err != nil {
 		return nil, err
@@ -54,6 +54,25 @@ func Sit(ctx context.Context, a *audit.Auditor, known []*trust.Vouch) (*Sitting,
 	}
 	vouches, err := d.finish(sizes)
 	return &Sitting{Audit: r, Vouches: vouches}, err
+}
+
+// savedHead settles on the newest fully cosigned checkpoint. Mirrors are sent a round's whole note only
+// later, and an intruder need never send it, so it is also put together from the cosigners' own signatures.
+func savedHead(ctx context.Context, a *audit.Auditor) (*settle.Standing, error) {
+	s, err := a.SavedHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if note := cosigners.LastRetained(ctx, a.Client, a.Chain, s.Head.Saved+1, checkpoint.MaxSize); note != nil {
+		if later, err := a.Search().Pin(ctx, s.Heard, &trust.Record{Head: note.Tree}); err == nil {
+			later.Basis = findings.Live
+			return later, nil
+		}
+	}
+	if s.Head.SavedNote == nil || s.Head.Saved == 0 || s.Head.Saved < s.Head.Tree.Size() {
+		return nil, errors.New("no source shows a fully cosigned checkpoint, and a sitting vouches for nothing else: sit once the replicas have saved a round")
+	}
+	return s, nil
 }
 
 // refusalOf says why a replay is no ground for a vouch. Irregular changes are: a base carries them, still undecided.
