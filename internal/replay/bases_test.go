@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -122,6 +123,21 @@ func TestAClaimThatLapsedBeforeABaseExplainsNothingAfterIt(t *testing.T) {
 		base: x create alpha 10.1.1/24 descr=x => unauthorized no-authority`)
 	job := s.job(s.size())
 	s.check(s.run(s.from(job, s.base(job, "base"))))
+}
+
+func TestABaseHasNoRepairThatOnlyTheFilterLetThrough(t *testing.T) {
+	s := parseScript(t, beforeTheBase+`
+		x contact alpha x edit
+		later: b contact beta k edit`)
+	job := s.job(s.size())
+	want := s.base(job, "").ID()
+	job.From = s.run(s.job(s.labels["later"]))
+	for i := range job.From.Disputes {
+		job.From.Disputes[i] = math.MaxUint64
+	}
+	if s.run(job).repairs.Len() != 1 || s.base(job, "").ID() != want {
+		t.Error("the filter let nothing through, or the base differs")
+	}
 }
 
 func TestAChangeAfterABaseIsIrregularForWhatCameBeforeIt(t *testing.T) {

@@ -16,6 +16,9 @@ import (
 // How long the mirrors get to show their vouches: with time to spare, and while an intruder may be writing.
 const patientForVouches, hurriedForVouches = 5 * time.Second, time.Second
 
+// graceForVouches is far within both, or one mirror that hangs would keep the others from being heard.
+const graceForVouches = 100 * time.Millisecond
+
 // beginComparing returns nil for an audit that compares no bases. The ruling must be resolved.
 func (a *Auditor) beginComparing(ctx context.Context, r *Result) (_ *basecheck.Check, stop func()) {
 	if a.Bases != nil || a.Purpose.isTrustees() || a.Purpose == ForQuestion {
@@ -30,7 +33,7 @@ func (a *Auditor) beginComparing(ctx context.Context, r *Result) (_ *basecheck.C
 		c.InUse = new(f.Ruling)
 	}
 	c.Recall()
-	mirrors := publishing.Mirrors{Chain: a.Chain, Skip: a.Sources.SkipMirrors}
+	mirrors := publishing.Mirrors{Chain: a.Chain, Skip: a.Sources.SkipMirrors, Grace: graceForVouches}
 	return c, c.Ask(ctx, func(ctx context.Context) []*trust.Vouch {
 		vouches, _ := mirrors.Vouches(ctx) // Those that answered will do.
 		return vouches

@@ -3,6 +3,7 @@
 package publishing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ type Mirrors struct {
 	Chain *trust.Chain
 	// Skip names those to leave out.
 	Skip []string
+	// Grace, unless 0, replaces the time that the others get once a quorum is done.
+	Grace time.Duration
 }
 
 func (m Mirrors) members() []trust.Cosigner {
@@ -49,7 +52,7 @@ func ask[T any](ctx context.Context, m Mirrors, call func(context.Context, bases
 	poll := cosigners.Ask(ctx, m.members(), func(ctx context.Context, c trust.Cosigner) (T, error) {
 		return call(ctx, basestore.Remote{URL: c.URL})
 	})
-	poll.Wait(func() bool { return len(poll.Replies) >= m.quorum() }, grace)
+	poll.Wait(func() bool { return len(poll.Replies) >= m.quorum() }, cmp.Or(m.Grace, grace))
 	if len(poll.Replies) >= m.quorum() {
 		return poll.Replies, nil
 	}
