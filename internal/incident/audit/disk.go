@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"slices"
 
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/base/durable"
@@ -14,7 +13,6 @@ import (
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/trust"
 )
 
 // statesOnDisk is the room that an audit's directory needs beside its own copy: for the replays with and
@@ -43,8 +41,9 @@ func (a *Auditor) sizeOwnCopy(ctx context.Context, read *provenlog.Log, start ui
 	}
 }
 
-// mostStocked bounds what is fetched with no ruling: over a year of the largest registry's entries, or 14 GB.
-const mostStocked = 1 << 27
+// mostStocked bounds what is fetched with no ruling: eight months of the largest registry's entries, or 7 GB. Only
+// a link that is quick enough to need no head start would get further, and its bytes would then grow with the wait.
+const mostStocked = 1 << 26
 
 // StockUp is for the wait until a ruling comes. That decides which base's state is needed, but every base needs the newest entries. So it
 // fetches those, backwards from the head to the oldest vouched base, for as long as isWanted. With no such base it does nothing.
@@ -55,14 +54,14 @@ func (a *Auditor) StockUp(ctx context.Context, s *settle.Standing, isWanted func
 	a.Bases.Look(a.Dir, a.Sources)
 	a.Bases.Ask(ctx, a.Log)
 	vouched, size := a.Bases.Word().Vouched(rules.Ruling{}), s.Head.Tree.Size()
-	vouched = slices.DeleteFunc(vouched, func(b trust.SignedBase) bool { return b.Size+mostStocked < size })
 	if len(vouched) == 0 {
 		return
 	}
 	read := provenlog.NewLog(s.Head.Tree, provenlog.Lost(a.Chain.Records(0)...))
 	a.sizeOwnCopy(ctx, read, size)
-	a.Log.Printf("waiting for the ruling: meanwhile fetching entries backwards, from %d to %d", size, vouched[0].Size)
-	a.Log.Printf("fetched the entries back to %d", read.StockUp(ctx, vouched[0].Size, isWanted))
+	first := max(min(vouched[0].Size, size), size-min(size, mostStocked))
+	a.Log.Printf("waiting for the ruling: meanwhile fetching entries backwards, from %d to %d", size, first)
+	a.Log.Printf("fetched the entries back to %d", read.StockUp(ctx, first, isWanted))
 }
 
 // RemoveTemps deletes what a crash left half written in Dir. Only the holder of its lock may call it, before it writes.
