@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/load"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/rules"
 )
 
@@ -27,9 +28,10 @@ type BoardResult struct {
 	// Sitting is the seconds that Sitter's last one took, from an empty directory. With no sittings they are 0 and nil.
 	Sitting float64      `json:"sitting_s"`
 	Sitter  *PartyResult `json:"sitter,omitempty"`
-	// Base is the size of the newest vouched base that the ruling does not reach, or 0.
-	Base    uint64           `json:"base"`
-	Updates load.EditsResult `json:"updates"`
+	// Base is the size of the newest vouched base that the ruling does not reach, or 0. StartedAt is where each trustee's check did start.
+	Base      uint64           `json:"base"`
+	StartedAt []uint64         `json:"checks_started_at"`
+	Updates   load.EditsResult `json:"updates"`
 
 	// The faults' seconds count from the start of the clock.
 	FalseReplies int64   `json:"false_replies"`
@@ -113,12 +115,22 @@ func (b *board) needs(p *party) (bytes uint64, what string) {
 
 func (b *board) stopEdits() { b.serving.stopEdits() }
 
-// expectWhatWasLogged extends what was planted by the upkeep and the members' updates.
-func (b *board) expectWhatWasLogged(ctx context.Context) error {
+// finish completes the result once every command has ended, and extends what was planted by the upkeep and the members' updates.
+func (b *board) finish(ctx context.Context) (err error) {
 	in := b.in
 	edits := b.serving.awaitEdits()
 	b.result.Updates, b.result.FalseReplies = load.SumUpEdits(edits, in.fenced), b.liar.replies.Load()
-	bytes, err := in.expectLaterEntries(ctx, edits)
-	b.laterBytes = bytes
+	for _, p := range in.trustees {
+		f, err := findings.Read(p.dir())
+		if err != nil {
+			return err
+		}
+		var start uint64
+		if f.Base != nil {
+			start = f.Base.Size
+		}
+		b.result.StartedAt = append(b.result.StartedAt, start)
+	}
+	b.laterBytes, err = in.expectLaterEntries(ctx, edits)
 	return err
 }

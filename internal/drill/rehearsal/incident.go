@@ -202,7 +202,7 @@ func (in *incident) perform(ctx context.Context) (err error) {
 		{name: "watch", do: in.watch}, {name: "look up the disputed blocks", do: in.checkAndStopReplicas}, {name: "documents", do: in.awaitCommands},
 	})
 	if err == nil && in.board != nil {
-		err = in.board.expectWhatWasLogged(ctx)
+		err = in.board.finish(ctx)
 	}
 	if err != nil {
 		return err

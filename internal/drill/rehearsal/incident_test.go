@@ -85,6 +85,10 @@ func TestTheBoardsIncidentEndsRightThroughItsFaultsAndUpdates(t *testing.T) {
 	if r.Updates.Saved+r.Updates.Failed == 0 || r.MirrorDied == 0 || r.CheckKilled < r.MirrorDied {
 		t.Errorf("no update was answered, or a fault is missing: %+v", *r.BoardResult)
 	}
+	// The newcomer too, so the upkeep has carried the bases on. The newer base is within the ruling's reach.
+	if r.Base == 0 || !slices.Equal(r.StartedAt, []uint64{r.Base, r.Base, r.Base}) || r.Sitting == 0 || r.Sitter.Pulled == 0 {
+		t.Errorf("a check did not start at the base, or no sitting was timed: %+v", *r.BoardResult)
+	}
 	for _, row := range r.Timesheet {
 		sum := row.Computing + row.Transferring + row.OnDisk
 		for _, seconds := range row.Waiting {

@@ -100,6 +100,7 @@ func (b *board) timeSitting(ctx context.Context, p *party) error {
 	stop()
 	measuring.Wait()
 	p.measureDisk(0)
+	p.beforeFence = p.link.Pulled()
 	b.result.Sitter = new(p.result())
 	return err
 }
