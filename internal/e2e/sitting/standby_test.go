@@ -97,6 +97,22 @@ func TestAWaitingTrusteeSignsTheTrueRecordAndRefusesAnAlteredOne(t *testing.T) {
 	s.says(1, []string{"trustee", "check", path, "--trust", s.Trust, "--dir", s.AuditDir}, "the drafter's word")
 }
 
+func TestATrusteeIsReadyUnderANewRulingOnlyAtTheNewestHead(t *testing.T) {
+	testenv.Slow(t)
+	s := newTheft(t)
+	ruling, w := site.Must(os.ReadFile(s.rule())), s.startWaiting()
+	s.Enrol(s.Client(), "LATER")
+	s.JSON(0, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	s.Check(os.WriteFile(w.ruling+".part", ruling, 0o644))
+	s.Check(os.Rename(w.ruling+".part", w.ruling))
+	said, newest := w.await("under the ruling"), site.Must(findings.Read(s.AuditDir)).Head.Size
+	var size uint64
+	site.Must(fmt.Sscanf(said[strings.LastIndex(said, "ready:"):], "ready: %d", &size))
+	if size < newest || strings.Contains(said, "WARNING") {
+		t.Errorf("it is ready before entry %d, or warns:\n%s", newest, said)
+	}
+}
+
 func TestACheckThatBeginsAfterTheRecordCameStillComparesTheRuling(t *testing.T) {
 	testenv.Slow(t)
 	s := newTheft(t)

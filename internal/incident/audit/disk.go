@@ -45,14 +45,20 @@ func (a *Auditor) sizeOwnCopy(ctx context.Context, read *provenlog.Log, start ui
 // a link that is quick enough to need no head start would get further, and its bytes would then grow with the wait.
 const mostStocked = 1 << 26
 
+// AskForBases learns which are vouched, if the audit may start at one. It comes before StockUp.
+func (a *Auditor) AskForBases(ctx context.Context) {
+	if a.Bases != nil {
+		a.Bases.Look(a.Dir, a.Sources)
+		a.Bases.Ask(ctx, a.Log)
+	}
+}
+
 // StockUp is for the wait until a ruling comes. That decides which base's state is needed, but every base needs the newest entries. So it
 // fetches those, backwards from the head to the oldest vouched base, for as long as isWanted. With no such base it does nothing.
 func (a *Auditor) StockUp(ctx context.Context, s *settle.Standing, isWanted func() bool) {
 	if a.Bases == nil {
 		return
 	}
-	a.Bases.Look(a.Dir, a.Sources)
-	a.Bases.Ask(ctx, a.Log)
 	vouched, size := a.Bases.Word().Vouched(rules.Ruling{}), s.Head.Tree.Size()
 	if len(vouched) == 0 {
 		return

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -41,12 +42,16 @@ type Standby struct {
 	isReady bool
 	// trouble is the last failure that was logged.
 	trouble string
+	// head is the last that was settled, or nil. Its sources stay open until closeHead is called.
+	head      *settle.Standing
+	closeHead func()
 }
 
 // Follow audits the registry and follows it, until ctx or waiting ends. The end of waiting lets a replay finish, since Decide would only repeat it.
 // It fails only for want of memory, which no later turn would have either.
 func (s *Standby) Follow(ctx, waiting context.Context) error {
 	s.saving.SetLimit(1)
+	defer s.holdHead(nil, nil)
 	var draft ruling.Draft
 	for again := waiting.Err() == nil; again; again = s.pause(waiting, draft) {
 		var unread error
@@ -93,14 +98,26 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	}
 	a.Prepare()
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	settled := context.AfterFunc(waiting, cancel)
 	a.Learn(ctx)
+	// To settle the head takes seconds over a distant link, so what does not need it is done meanwhile.
+	var meanwhile sync.WaitGroup
+	var ruled *audit.Result
+	stocksUp := a.From == nil && s.AwaitsRuling != nil && s.AwaitsRuling()
+	if ahead := a; stocksUp {
+		meanwhile.Go(func() { ahead.AskForBases(ctx) })
+	} else if s.canRuleAhead(&a) {
+		meanwhile.Go(func() { ruled, _ = s.catchUp(ctx, &ahead, s.head) }) // the turn itself meets any failure again
+	}
 	head, err := a.SavedHead(ctx)
 	if settled(); err != nil {
+		cancel()
+		meanwhile.Wait()
 		return err
 	}
-	if a.From == nil && s.AwaitsRuling != nil && s.AwaitsRuling() {
+	meanwhile.Wait()
+	s.holdHead(head, cancel)
+	if a.From = cmp.Or(ruled, a.From); stocksUp {
 		isWanted := func() bool { return waiting.Err() == nil && s.AwaitsRuling() }
 		if a.StockUp(ctx, head, isWanted); a.Bases.KnowsAny() && !isWanted() {
 			return nil
@@ -119,7 +136,6 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 		return fmt.Errorf("no source gave %s", findings.FirstFewSpans(r.Findings.Missing))
 	}
 	if isNews {
-		s.saveDue = time.Time{}
 		under := ""
 		if !draft.Digest().IsZero() {
 			under = ", under the ruling"
@@ -128,9 +144,26 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 		if base := r.Findings.Base; base != nil && under == "" {
 			s.Auditor.Log.Printf("that is from the base at entry %d: a ruling that reaches before it takes longer, so give it with --ruling before the fence", base.Size)
 		}
+		s.Wait()
+		s.saveDue = time.Time{}
 	}
 	s.saveIfDue(r)
 	return nil
+}
+
+// holdHead keeps a head in place of the last.
+func (s *Standby) holdHead(head *settle.Standing, closeHead func()) {
+	if s.head != nil {
+		s.closeHead()
+	}
+	s.head, s.closeHead = head, closeHead
+}
+
+// canRuleAhead reports whether a has a new draft that can be replayed at the head in hand, with no other base and no long download.
+func (s *Standby) canRuleAhead(a *audit.Auditor) bool {
+	last := s.Auditor
+	return s.head != nil && s.isReady && s.trouble == "" && a.From != nil && a.Chain.Current().Number == last.Chain.Current().Number &&
+		a.Draft.Digest() != last.Draft.Digest() && a.Draft.KnownReach() >= a.From.Findings.BaseSize()
 }
 
 var errOtherReach = errors.New("the ruling now begins elsewhere, so the base is chosen again")
@@ -159,10 +192,12 @@ func (s *Standby) catchUp(ctx context.Context, a *audit.Auditor, head *settle.St
 	return r, nil
 }
 
-// putAwayBefore leaves the held audit to the disk if a new draft reaches back into it. Its state is then of no
-// use, and the two replays that follow need all the memory.
+// putAwayBefore leaves the held audit to the disk if a new draft reaches back into it, and the two replays that follow may need its memory.
 func (s *Standby) putAwayBefore(draft ruling.Draft) {
 	a := s.Auditor
+	if memory.Live() < memory.Allowed()/4 {
+		return
+	}
 	if !s.isReady || s.trouble != "" || a.From == nil || draft.Digest() == a.Draft.Digest() || draft.KnownReach() >= a.From.Findings.Head.Size {
 		return
 	}
