@@ -101,11 +101,16 @@ func TestATrusteeIsReadyUnderANewRulingOnlyAtTheNewestHead(t *testing.T) {
 	testenv.Slow(t)
 	s := newTheft(t)
 	ruling, w := site.Must(os.ReadFile(s.rule())), s.startWaiting()
-	s.Enrol(s.Client(), "LATER")
-	s.JSON(0, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	before := site.Must(findings.Read(s.AuditDir)).Head.Size
+	var newest uint64
+	for n := 0; newest <= before; n++ { // A trustee goes by the mirrors' checkpoint, which lags.
+		s.Enrol(s.Client(), fmt.Sprint("LATER-", n))
+		s.JSON(0, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
+		newest = site.Must(findings.Read(s.AuditDir)).Saved
+	}
 	s.Check(os.WriteFile(w.ruling+".part", ruling, 0o644))
 	s.Check(os.Rename(w.ruling+".part", w.ruling))
-	said, newest := w.await("under the ruling"), site.Must(findings.Read(s.AuditDir)).Head.Size
+	said := w.await("under the ruling")
 	var size uint64
 	site.Must(fmt.Sscanf(said[strings.LastIndex(said, "ready:"):], "ready: %d", &size))
 	if size < newest || strings.Contains(said, "WARNING") {
