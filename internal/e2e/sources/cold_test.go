@@ -206,6 +206,7 @@ func TestAColdCheck(t *testing.T) {
 		s.laptop(t).testLettingGo()
 	})
 	t.Run("waits for the ruling with entries, and no state", func(t *testing.T) { s.laptop(t, older, newer).testWaiting() })
+	t.Run("chooses again when the ruling moves meanwhile", func(t *testing.T) { s.laptop(t, newer).testMovedRuling() })
 	t.Run("passes over a base that is of no use", func(t *testing.T) { s.testUselessBases(t) })
 	t.Run("leaves a false base to those who believe it", func(t *testing.T) { s.testFalseBase(t) })
 	t.Run("goes back for an irregular change that it is to void", func(t *testing.T) {
@@ -298,6 +299,40 @@ func (l *laptop) testWaiting() {
 	ok(standby.Follow(l.t.Context(), waiting))
 	standby.Wait()
 	l.want(a.From.Findings, olderBase, 4)
+}
+
+// testMovedRuling holds back every chunk while the ruling reaches before the base, and moves it once one is asked for.
+func (l *laptop) testMovedRuling() {
+	a := l.trustee()
+	waiting, arrived := context.WithCancel(l.t.Context())
+	var isMoved, choseAgain atomic.Bool
+	l.spoil = func(_ string, reply []byte) []byte {
+		if len(reply) > chunkBytes/2 && !choseAgain.Load() {
+			isMoved.Store(true)
+			<-waiting.Done()
+			return nil
+		}
+		return reply
+	}
+	a.Log = progress.New(sayer(func(line string) {
+		if strings.Contains(line, "chosen again") {
+			choseAgain.Store(true)
+		} else if strings.Contains(line, "ready:") || strings.Contains(line, "WARNING") {
+			arrived()
+		}
+	}))
+	standby := &recheck.Standby{Auditor: a, Draft: func() (ruling.Draft, error) {
+		void := l.early
+		if isMoved.Load() {
+			void = l.late
+		}
+		return ruling.DraftOf(rules.Ruling{Void: []rules.Void{void}}), nil
+	}}
+	ok(standby.Follow(l.t.Context(), waiting))
+	standby.Wait()
+	if a.From == nil || !choseAgain.Load() || a.From.Findings.BaseSize() != newerBase || !l.isTrue(a.From.Findings) {
+		l.t.Error("it did not give up the replay from entry 0 for the base")
+	}
 }
 
 func (s *boardScene) testUselessBases(t *testing.T) {
