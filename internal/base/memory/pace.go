@@ -1,9 +1,11 @@
 package memory
 
 import (
+	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"time"
 )
 
 // pacing is shared by all who set the collector's pace, so that their calls may overlap in any way.
@@ -53,3 +55,24 @@ func hold(count *int) (done func()) {
 // is for work that keeps what it allocates, where each collection would free
 // nothing and hold up every core.
 func Growing() (done func()) { return hold(&pacing.paused) }
+
+// Starting is Growing for a process whose start somebody waits for. Its heap would be collected a dozen times on the
+// way to its working size, each time with every core waiting. It ends by itself, at startingHeap or after startingTime.
+// Only the first call counts.
+func Starting() { starting() }
+
+var starting = sync.OnceFunc(func() {
+	if os.Getenv("GOGC") == "" {
+		go endAt(min(startingHeap, Allowed()/16), time.Now().Add(startingTime), Growing())
+	}
+})
+
+const startingHeap, startingTime = 384 << 20, 2 * time.Second
+
+func endAt(size uint64, deadline time.Time, end func()) {
+	defer end()
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	for metrics.Read(heap); heap[0].Value.Uint64() < size && time.Now().Before(deadline); metrics.Read(heap) {
+		time.Sleep(10 * time.Millisecond)
+	}
+}

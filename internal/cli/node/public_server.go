@@ -94,4 +94,5 @@ func (p *listeners) listen(flag, address string) net.Listener {
 func expectLargeState() {
 	memory.Serving()
 	memory.Expect(8 << 30)
+	memory.Starting()
 }

@@ -60,6 +60,7 @@ func (p *prepareStep) run(ctx context.Context, found *survey) (*prepared, error)
 	}
 	// The replay would ask too, but by then the process is busy, and that takes longer.
 	memory.Expect(16 << 30)
+	memory.Starting()
 	if err := p.view.sources.Check(); err != nil {
 		return nil, err
 	}
