@@ -100,14 +100,19 @@ func TestAWaitingTrusteeSignsTheTrueRecordAndRefusesAnAlteredOne(t *testing.T) {
 func TestATrusteeIsReadyUnderANewRulingOnlyAtTheNewestHead(t *testing.T) {
 	testenv.Slow(t)
 	s := newTheft(t)
-	ruling, w := site.Must(os.ReadFile(s.rule())), s.startWaiting()
-	before := site.Must(findings.Read(s.AuditDir)).Head.Size
-	var newest uint64
-	for n := 0; newest <= before; n++ { // A trustee goes by the mirrors' checkpoint, which lags.
-		s.Enrol(s.Client(), fmt.Sprint("LATER-", n))
-		s.JSON(0, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
-		newest = site.Must(findings.Read(s.AuditDir)).Saved
+	ruling := site.Must(os.ReadFile(s.rule()))
+	// A trustee goes by the mirrors' checkpoint, which lags. This writes until that is past all the entries so far.
+	grow := func(handle string) (saved uint64) {
+		for n, head := 0, site.Must(findings.Read(s.AuditDir)).Head.Size; saved <= head; n++ {
+			s.Enrol(s.Client(), fmt.Sprint(handle, n))
+			s.JSON(0, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
+			saved = site.Must(findings.Read(s.AuditDir)).Saved
+		}
+		return saved
 	}
+	grow("EARLIER")
+	w := s.startWaiting()
+	newest := grow("LATER")
 	s.Check(os.WriteFile(w.ruling+".part", ruling, 0o644))
 	s.Check(os.Rename(w.ruling+".part", w.ruling))
 	said := w.await("under the ruling")
