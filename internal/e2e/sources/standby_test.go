@@ -365,6 +365,10 @@ func TestWhatOnlyTheOwnCopyHoldsIsReportedAndIsInTheSeedFromTheStart(t *testing.
 	a.Purpose = audit.ForOperator
 	must(a.Run(t.Context()))
 	s.serveRotten()
+	beside := s.auditor(from(s.node.url))
+	if beside.Purpose = audit.ForOldSeals; !slices.Equal(must(beside.Run(t.Context())).OnlyKept, []uint64{0}) {
+		t.Error("the audit beside a monitor does not find the loss")
+	}
 	if source := must(a.Run(t.Context())).Findings.Sources[0]; len(source.Damaged) == 0 {
 		t.Errorf("the audit says: %s", source.Describe())
 	}
