@@ -105,7 +105,7 @@ func (w *world) feed(m *cosigner, r *round, votes *checkpoint.Signed) {
 	}
 	last := m.gate.Last
 	if !m.log.contains(r.history) {
-		if at := uint64(m.log.shared(r.history)); at < m.log.tree.Size && (at < m.staying() || r.epoch.Escrows() && m.notes.ToReplace(last, r.tree) != proof.Nothing) {
+		if at := uint64(m.log.shared(r.history)); at < m.log.tree.Size && (at < m.staying() || r.epoch.Escrows() && m.notes.ToReplace(last, r.tree, true) != proof.Nothing) {
 			return
 		}
 		m.log = r.history

@@ -28,8 +28,7 @@ func (w *world) lead() *round {
 		Mirrors:   tally.Group{Members: len(config.Mirrors.Members), Quorum: config.Mirrors.Quorum},
 	})
 	w.checkVotesAwaitACopy(r, *t)
-	t.Copied()    // by a replica
-	for range 4 { // Each pass takes at least one of the steps, or waits for the stock witnesses.
+	for range 5 { // Each pass takes at least one of the steps, or waits for the stock witnesses.
 		for _, c := range w.some(w.cosigners(), len(w.cosigners())) {
 			w.ask(c, r, t)
 			w.report(r, t)
@@ -85,6 +84,7 @@ func (w *world) ask(c *cosigner, r *round, t *tally.Tally) {
 	case slices.Contains(w.mirrors, c):
 		if !t.Cosigned(c.Name) {
 			w.feed(c, r, t.Votes())
+			t.Fed(c.Name)
 		}
 	case wants.Vote:
 		w.advance(c, r.epoch, t.EscrowedNote(), r)

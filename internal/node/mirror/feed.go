@@ -7,9 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/node/witness"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -26,8 +29,7 @@ func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) f
 		r.Checkpoint = round.Signed.Bytes()
 		r.Term = term
 		r.Votes, r.Earlier = round.Votes, round.EarlierNote
-		r.Uploaded, r.AwaitsCopy = round.Copied, round.AwaitsCopy
-		r.Declined = func() { round.Declined(to.Name) }
+		r.Uploaded, r.AwaitsCopy, r.Followed = func() { round.Fed(to.Name) }, round.AwaitsCopy, round.Followed()
 		return p.Push(ctx, r)
 	}
 }
@@ -64,9 +66,36 @@ func (f *feeder) follow(records [][]byte) {
 // warmChallenges has each mirror's last challenge, by URL. Like patientClient's connections, they outlast a leadership.
 var warmChallenges sync.Map
 
+// A Glimpse is what a mirror has of the open rounds.
+type Glimpse struct {
+	// Cosigned is the last checkpoint that it cosigned, unverified.
+	Cosigned *checkpoint.Signed
+	// Stores says that its log has the leaf that was asked about.
+	Stores bool
+}
+
+// Look asks a mirror how far an epoch's log has got there, in one trip on the connections of [Warm]. It only reads, so it needs no leader.
+func Look(ctx context.Context, dial map[string]string, m trust.Cosigner, origin string, index uint64, leaf checkpoint.Hash) (g Glimpse, _ error) {
+	url := cmp.Or(dial[m.URL], m.URL) + "/" + witness.OriginHash(origin)
+	var beside sync.WaitGroup
+	beside.Go(func() {
+		theirs, err := tiles.NewClient(ctx, url, patientClient).Hashes(0, index, 1)
+		g.Stores = err == nil && theirs[0] == leaf
+	})
+	note, err := tiles.NewClient(ctx, url, patientClient).Get("checkpoint", checkpoint.MaxNoteBytes)
+	if err == nil {
+		g.Cosigned, err = checkpoint.Parse(note)
+	}
+	beside.Wait()
+	return g, err
+}
+
+// callsAtOnce is how many calls a leader may have open at a mirror: the four of an upload, and the two with the last round's votes.
+const callsAtOnce = 6
+
 // Warm opens as many connections to each mirror as a push uses at once, or keeps them open, and fetches a challenge. It does not wait.
 func Warm(ctx context.Context, dial map[string]string, mirrors trust.Group) {
-	const callsAtOnce, patience = 4, 20 * time.Second
+	const patience = 20 * time.Second
 	for _, m := range mirrors.Members {
 		for call := range callsAtOnce {
 			go func() {

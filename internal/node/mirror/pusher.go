@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/base/retry"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/node/recipient"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/document"
@@ -62,10 +63,12 @@ type Round struct {
 	// Votes waits for a quorum of witnesses' votes, and returns the checkpoint with them. If it is nil, the
 	// entries are only stored. It may be called several times, and must return when its context ends.
 	Votes func(context.Context) ([]byte, error)
-	// Uploaded, if set, is called once the mirror has stored the round, and lacks only the votes.
+	// Uploaded, if set, is called once the mirror lacks only the votes. It has stored the round, unless it keeps another.
 	Uploaded func()
-	// Declined, if set, is called instead if the mirror has another round, which it will replace only on the votes.
-	Declined func()
+	// Replaces says that no other round which the mirror has stored can get its votes, so that this one may take its place before its own.
+	Replaces bool
+	// Followed, if set, is closed when the next round needs the pusher. The push may then end with a *cosign.Deferred.
+	Followed <-chan struct{}
 	// AwaitsCopy, if set, reports whether the votes wait for a call of Uploaded.
 	AwaitsCopy func() bool
 	// Earlier, if set, returns a newer note than Previous that may have come with the votes, or nil.
@@ -112,7 +115,7 @@ type Pusher struct {
 }
 
 // patientClient leaves a reply's time limit to each call. A dial outlives its call, so it has its own.
-var patientClient = direct.New(direct.Options{Connect: time.Minute, IdlePerHost: 6})
+var patientClient = direct.New(direct.Options{Connect: time.Minute, IdlePerHost: callsAtOnce})
 
 // NewPusher returns a pusher for the mirror at url. The client may be nil.
 func NewPusher(url string, logKey *sig.PrivateKey, client *http.Client) *Pusher {
@@ -176,14 +179,20 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) (lines
 	for call := range maxVoteCalls {
 		votes := p.sendVotes(ctx, r)
 		if call > 0 || !resumes {
-			if lines, err = p.upload(ctx, r, s); gate.StatusOf(err) != statusNeedsVotes {
+			if lines, err = p.uploadOver(ctx, r, s); gate.StatusOf(err) != statusNeedsVotes {
 				break
 			}
-			p.declined = strings.Contains(err.Error(), keepsAnother)
+			p.declined = isDeclined(err)
 		}
-		r.reportUpload(p.declined)
+		if r.Uploaded != nil {
+			r.Uploaded()
+		}
+		followed := r.Followed
+		if p.declined { // the entries must go again after the votes
+			followed = nil
+		}
 		var again bool
-		if lines, again, err = votes.wait(ctx); !again {
+		if lines, again, err = votes.wait(ctx, followed); !again {
 			break
 		}
 	}
@@ -191,7 +200,7 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) (lines
 	if _, waits := errors.AsType[lacksVotes](err); waits {
 		p.aligned, p.unvoted = true, s.Tree
 	}
-	if err == nil || gate.StatusOf(err) == statusNeedsPrevious {
+	if _, deferred := errors.AsType[*cosign.Deferred](err); deferred || err == nil || gate.StatusOf(err) == statusNeedsPrevious {
 		p.next, p.aligned = max(p.next, s.Size), true
 	}
 	if gate.StatusOf(err) == statusNeedsPrevious {
@@ -200,15 +209,20 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) (lines
 	return lines, err
 }
 
-// reportUpload tells the leader what became of an upload that lacked the votes.
-func (r Round) reportUpload(declined bool) {
-	report := r.Uploaded
-	if declined {
-		report = r.Declined
+// uploadOver is upload, in place of any lost round that the mirror keeps if r.Replaces. A mirror of 0.15.0 declines again.
+func (p *Pusher) uploadOver(ctx context.Context, r Round, s *checkpoint.Signed) ([]byte, error) {
+	lines, err := p.upload(ctx, r, s)
+	if !r.Replaces || !isDeclined(err) {
+		return lines, err
 	}
-	if report != nil {
-		report()
+	if err := p.rewind(ctx, s, min(p.next, s.Size), fmt.Sprintf("?%s=%x", rivalParameter, s.Root[:])); err != nil {
+		return nil, err
 	}
+	return p.upload(ctx, r, s)
+}
+
+func isDeclined(err error) bool {
+	return gate.StatusOf(err) == statusNeedsVotes && strings.Contains(err.Error(), keepsAnother)
 }
 
 // upload sends the checkpoint, the documents and the entries, and returns the mirror's answer to the last of them.
@@ -361,7 +375,7 @@ func (p *Pusher) align(ctx context.Context, r Round, s *checkpoint.Signed) error
 	if p.next = found.common; found.common == found.limit {
 		return nil
 	}
-	return p.rewind(ctx, s, found.common)
+	return p.rewind(ctx, s, found.common, "")
 }
 
 // alignUnread is align for a mirror whose log cannot be read. An empty upload draws its size from it, as
@@ -381,14 +395,14 @@ func (p *Pusher) alignUnread(ctx context.Context, r Round, s *checkpoint.Signed)
 		p.next = at.next
 	}
 	if saved, ok := r.likelySize(s); ok && saved < p.next { // the rest may be of a lost round
-		_ = p.rewind(ctx, s, saved) // refused if the mirror has cosigned them
+		_ = p.rewind(ctx, s, saved, "") // refused if the mirror has cosigned them
 	}
 	return nil
 }
 
 // rewind lets the next upload replace the mirror's entries from size on.
-func (p *Pusher) rewind(ctx context.Context, s *checkpoint.Signed, size uint64) error {
-	reply, err := p.post(ctx, rewindPath, fmt.Appendf(nil, "%s\n%d\n", s.Origin, size))
+func (p *Pusher) rewind(ctx context.Context, s *checkpoint.Signed, size uint64, query string) error {
+	reply, err := p.post(ctx, rewindPath+query, fmt.Appendf(nil, "%s\n%d\n", s.Origin, size))
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// While replicas are down, the votes wait for a mirror's copy of the round, so each trip of an upload
+// The votes wait for the mirrors' copies of the round, so each trip of an upload
 // delays every write. The entries then follow their checkpoint and documents without waiting for the replies.
 // A mirror refuses entries that overtake those, and they are sent again in their turn.
 

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 )
 
@@ -39,6 +41,8 @@ func (e lacksVotes) Unwrap() error { return e.error }
 type voteCall struct {
 	// giveUp ends the wait for the votes, but no call that has them.
 	giveUp context.CancelFunc
+	// deferred is set if the answer is still wanted after the push has ended.
+	deferred atomic.Bool
 
 	done  chan struct{}
 	lines []byte
@@ -62,7 +66,13 @@ func (p *Pusher) sendVotes(ctx context.Context, r Round) *voteCall {
 		}
 		lingering, stop := context.WithCancel(context.WithoutCancel(ctx))
 		defer stop()
-		defer context.AfterFunc(ctx, func() { time.AfterFunc(voteCallGrace, stop) })()
+		defer context.AfterFunc(ctx, func() {
+			grace := voteCallGrace
+			if c.deferred.Load() {
+				grace = callTimeout + r.Slack
+			}
+			time.AfterFunc(grace, stop)
+		})()
 		var beside sync.WaitGroup
 		defer beside.Wait()
 		beside.Go(func() { p.sendEarlier(lingering, r) })
@@ -84,12 +94,15 @@ func (p *Pusher) sendEarlier(ctx context.Context, r Round) {
 }
 
 // wait returns the mirror's signature lines. With again, it has not cosigned, but may if all is sent again.
-func (c *voteCall) wait(ctx context.Context) (lines []byte, again bool, err error) {
+func (c *voteCall) wait(ctx context.Context, followed <-chan struct{}) (lines []byte, again bool, err error) {
 	defer time.AfterFunc(votePatience, c.giveUp).Stop()
 	select {
 	case <-c.done:
 		status := gate.StatusOf(c.err)
 		return c.lines, status == http.StatusAccepted || status == http.StatusNotFound, c.err
+	case <-followed:
+		c.deferred.Store(true)
+		return nil, false, &cosign.Deferred{Lines: func() []byte { <-c.done; return c.lines }}
 	case <-ctx.Done():
 		return nil, false, ctx.Err()
 	}

@@ -2,7 +2,9 @@ package mirror
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"meridian.example/cadastre/checkpoint"
@@ -20,17 +22,31 @@ import (
 // log is cut where that upload first differs from it. Each package is proven to be
 // in a checkpoint that extends the head, so no entry of the head can be cut.
 
+// rivalParameter of a rewind has the root of a round that may replace another before it has its votes.
+const rivalParameter = "rival"
+
+func decodeRoot(root *checkpoint.Hash, text string) error {
+	b, err := hex.DecodeString(text)
+	if err == nil && len(b) != len(root) {
+		err = fmt.Errorf("it has %d bytes", len(b))
+	}
+	copy(root[:], b)
+	return err
+}
+
 // A rewinding is the log key's leave for one cut. Uploads are unsigned, so
 // the cut must be the whole one, whoever sends the package that brings it about.
 type rewinding struct {
 	from uint64 // where an upload may start to replace entries
+	// rival is the root of a round that needs no votes for the cut, or zero.
+	rival checkpoint.Hash
 	// agreed is how far past from the log has been seen to match each pending checkpoint.
 	agreed map[checkpoint.Tree]uint64
 }
 
 // rewind lets an upload replace the entries from size on, and returns where that
 // upload must start.
-func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
+func (m *Mirror) rewind(origin string, size uint64, rival checkpoint.Hash) (uint64, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err := m.writable(origin); err != nil {
@@ -57,7 +73,7 @@ func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	m.rewinding = &rewinding{from: size, agreed: map[checkpoint.Tree]uint64{}}
+	m.rewinding = &rewinding{from: size, rival: rival, agreed: map[checkpoint.Tree]uint64{}}
 	return size, nil
 }
 
@@ -109,10 +125,15 @@ func (m *Mirror) leaveDeadBranch(rival checkpoint.Tree, p *entryPackage) error {
 	if err := m.checkCut(at); err != nil {
 		return err
 	}
-	if m.notes.ToReplace(m.store.State().Last, rival) == proof.Votes {
+	last := m.store.State().Last
+	if m.notes.ToReplace(last, rival, rival.Root == m.rewinding.rival) == proof.Votes {
 		return gate.Refuse(statusNeedsVotes, "%s: %v", keepsAnother, needsVotes(rival))
 	}
-	return m.cut(at, true)
+	err = m.cut(at, m.notes.Voted(last, rival))
+	if errors.Is(err, errTooManyBranches) {
+		return gate.Refuse(statusNeedsVotes, "%s: %v", keepsAnother, needsVotes(rival))
+	}
+	return err
 }
 
 // firstDifference finds the first entry of the log that cannot stay if p is true.

@@ -218,7 +218,13 @@ func (m *Mirror) serveRewind(_ http.ResponseWriter, r *http.Request) ([]byte, er
 	if _, err := fmt.Fscanf(r.Body, "%s\n%d\n", &origin, &size); err != nil {
 		return nil, gate.Refuse(http.StatusBadRequest, "want an origin line and a size line: %v", err)
 	}
-	size, err := m.rewind(origin, size)
+	var rival checkpoint.Hash
+	if text := r.URL.Query().Get(rivalParameter); text != "" {
+		if err := decodeRoot(&rival, text); err != nil {
+			return nil, gate.Refuse(http.StatusBadRequest, "want a root in hexadecimal for %s: %v", rivalParameter, err)
+		}
+	}
+	size, err := m.rewind(origin, size, rival)
 	return fmt.Appendf(nil, "%d\n", size), err
 }
 

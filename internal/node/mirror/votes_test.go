@@ -15,6 +15,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/node/witness/witnesstest"
 	"meridian.example/cadastre/internal/store/archive/logtest"
@@ -283,22 +284,90 @@ func TestOnlyARivalWithVotesReplacesALostRound(t *testing.T) {
 	}
 }
 
-// The votes would go out while a bare majority of the replicas had the only copies.
-func TestAMirrorThatKeepsALostRoundIsNoCopyOfItsRival(t *testing.T) {
+// Otherwise the votes for the first round after a loss would go without a copy.
+func TestARivalThatTheLeaderNamesIsStoredBeforeItsVotes(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 40, 700} { // shorter than the lost round, as long, and longer
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			f := setUpVoting(t)
+			f.save(logtest.Tiny(0, 0, 10)...)
+			saved, lost := f.last(), f.lose(logtest.Tiny(9, 10, 50)...)
+			must(t, f.leader.Log.Append(logtest.Tiny(0, 10, 10+size)))
+			for _, replaces := range []bool{false, true} { // The second leader finds a rewind allowed already.
+				f.forgetPending()
+				r, fed := f.round(), false
+				r.Votes, r.Replaces, r.Uploaded = nil, replaces, func() { fed = true }
+				if _, err := f.pusher.Push(t.Context(), r); !errors.Is(err, ErrNeedsVotes) || !fed {
+					t.Fatalf("the push ends with %v; the leader hears that only the votes are lacking: %t", err, fed)
+				}
+				if f.serves(f.signed().Tree) != replaces || f.serves(lost) == replaces || f.last() != saved {
+					t.Fatalf("with Replaces %t, the mirror has %d entries, and has cosigned %d", replaces, f.mirror.archive.Log.Size(), f.last().Size)
+				}
+				f.changeLeader()
+			}
+			f.save()
+		})
+	}
+}
+
+func TestNamingARivalCutsNothingThatIsCosigned(t *testing.T) {
+	t.Parallel()
+	f := setUpVoting(t)
+	f.save(logtest.Tiny(0, 0, 10)...)
+	_, err := f.try(logtest.Tiny(9, 10, 20)...)
+	must(t, err)
+	cosigned := f.last()
+	must(t, errors.Join(f.leader.Log.Truncate(10), f.leader.Log.Append(logtest.Tiny(0, 10, 30))))
+	s := f.signed()
+	if err := f.pusher.rewind(t.Context(), s, 10, fmt.Sprintf("?%s=%x", rivalParameter, s.Root[:])); gate.StatusOf(err) != http.StatusForbidden || !f.serves(cosigned) {
+		t.Errorf("the rewind ends with %v", err)
+	}
+	for _, root := range []string{"zz", "00"} {
+		if err := f.pusher.rewind(t.Context(), s, 20, "?"+rivalParameter+"="+root); gate.StatusOf(err) != http.StatusBadRequest {
+			t.Errorf("the root %q gets %v", root, err)
+		}
+	}
+}
+
+func TestNextRoundIsStoredWhileTheLastOnesVotesAreOnTheirWay(t *testing.T) {
 	t.Parallel()
 	f := setUpVoting(t)
 	f.save([]byte("saved"))
-	f.lose([]byte("lost"))
-	must(t, f.leader.Log.Append([][]byte{[]byte("rival")}))
-	for range 2 { // The next leader finds the rewind allowed already.
-		f.forgetPending()
-		r, declined := f.round(), false
-		r.Votes, r.Uploaded = nil, func() { t.Error("the mirror counts as a copy") }
-		r.Declined = func() { declined = true }
-		if _, err := f.pusher.Push(t.Context(), r); !errors.Is(err, ErrNeedsVotes) || !declined {
-			t.Fatalf("the push ends with %v; the leader hears that the votes must come first: %t", err, declined)
+	arrive, followed := make(chan struct{}), make(chan struct{})
+	f.watch(func(path string, _ bool) {
+		if path == addVotesPath {
+			<-arrive
 		}
-		f.changeLeader()
+	})
+	must(t, f.leader.Log.Append([][]byte{[]byte("first")}))
+	r, first := f.round(), f.signed()
+	r.Followed, r.Uploaded, r.Slack = followed, func() { close(followed) }, time.Hour
+	_, err := f.pusher.Push(t.Context(), r)
+	later, deferred := errors.AsType[*cosign.Deferred](err)
+	if err = f.pushWith(nil, []byte("second")); !deferred || !errors.Is(err, ErrNeedsVotes) || !f.serves(f.signed().Tree) {
+		t.Errorf("the first push is deferred: %t; the second ends with %v", deferred, err)
+	}
+	if close(arrive); deferred && (later.Lines() == nil || f.last() != first.Tree) {
+		t.Errorf("the mirror has cosigned size %d", f.last().Size)
+	}
+	f.save()
+}
+
+func TestLookShowsWhatAMirrorHasCosignedAndStored(t *testing.T) {
+	t.Parallel()
+	f := setUpVoting(t)
+	f.save([]byte("saved"))
+	saved := f.last()
+	f.lose([]byte("stored"))
+	for name, stores := range map[string]bool{"stored": true, "its rival": false} {
+		must(t, errors.Join(f.leader.Log.Truncate(saved.Size), f.leader.Log.Append([][]byte{[]byte(name)})))
+		leaf, err := f.leader.Log.Hash(0, saved.Size)
+		must(t, err)
+		g, err := Look(t.Context(), nil, trust.Cosigner{URL: f.url}, f.chain.Current().Origin, saved.Size, leaf)
+		if err != nil || g.Stores != stores || g.Cosigned.Tree != saved {
+			t.Errorf("%s: %+v, %v", name, g, err)
+		}
 	}
 }
 

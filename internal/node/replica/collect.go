@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/base/retry"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/mirror"
 	"meridian.example/cadastre/internal/node/replica/lead"
@@ -49,6 +48,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	feed := mirror.Feed(key, l.replica.cfg.Dial, func() mirror.Round {
 		round := mirror.RoundFrom(l.replica.archive)
 		round.Records, round.Slack = records, l.replica.cosigners.Slack()
+		round.Replaces = l.proven.Load() // A quorum has voted under this term, and so refuses the rounds of earlier ones.
 		if saved := l.known.Load().note; saved != nil {
 			round.Previous = saved.Bytes()
 		}
@@ -85,19 +85,15 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 	}
 	scouting, stop := context.WithCancel(l.ctx)
 	defer stop()
-	go l.awaitSpareCopy(scouting, round)
+	if left := l.replica.leftovers.Swap(nil); left != nil {
+		go left.passTo(scouting, round)
+	}
 	go l.replica.handover.scout(scouting, l.ctx, l.watch.Ask(l.age(), tip.size() == l.savedSize()))
-	for inLastStep := false; ; {
+	for chances := chancesToSealAhead(a); ; {
 		ctx, cancel := context.WithTimeoutCause(l.ctx, retryPause, errors.New("still waiting"))
-		if !inLastStep {
-			var sealed bool
-			if inLastStep, err = l.reachLastStep(ctx, a, round); inLastStep {
-				sealed, err = l.sealAhead()
-			}
-			if sealed || err != nil {
-				cancel()
-				return nil, nil, err
-			}
+		if sealed, err := l.overlap(ctx, a, round, &chances); sealed || err != nil {
+			cancel()
+			return nil, nil, err
 		}
 		note, err := a.Await(ctx, round)
 		cancel()
@@ -144,16 +140,6 @@ func (l *leader) canBeLost(tree checkpoint.Tree) bool {
 	line := *l.line.Load()
 	i := line.find(tree)
 	return i > 0 && len(line[i].round.record) == 0
-}
-
-// awaitSpareCopy spares the votes their wait for a mirror, if more replicas store the round than were needed to commit it.
-func (l *leader) awaitSpareCopy(ctx context.Context, round *cosign.Round) {
-	committed := l.replica.raftStatus().Commit
-	for pauses := retry.Doubling(time.Millisecond/2, resendPause); round.AwaitsCopy() && ctx.Err() == nil; pauses.Wait(ctx) {
-		if l.raft.HasSpareCopy(committed) {
-			round.Copied()
-		}
-	}
 }
 
 // waitWithoutKey is one turn of a leader that cannot sign tip. It hands over to a replica that can. If there

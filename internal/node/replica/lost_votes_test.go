@@ -3,15 +3,19 @@ package replica
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -58,6 +62,7 @@ func TestOneVoteForALostRoundStopsNoWrite(t *testing.T) {
 	}
 }
 
+// Only a quorum of mirrors that lie or lose their disks can bring this about.
 // A witness cannot tell that no mirror will escrow the round that it voted for, so it must vote for no rival.
 func TestLostRoundWithAQuorumOfVotesWaitsForItsHolderOrAnUpkeep(t *testing.T) {
 	testenv.Slow(t)
@@ -128,16 +133,71 @@ func TestRoundThatIsLostWhileTheMirrorIsAwayStopsNoWrite(t *testing.T) {
 	g.hold(saved, g.save(2, g.fresh()))
 }
 
-func TestKnownIssueAVotedRoundWithNoCopyStopsWrites(t *testing.T) {
-	testenv.Slow(t)
-	g := newRegistry(t, 3)
-	holder, next := loseVotedRound(g, g.fresh(), "", 3), g.fresh()
-	var result server.Result
-	g.eventually("a change is saved, or a leader says that it lacks votes", func() bool {
-		result = g.submit((holder+1)%3, next)
-		return result.Outcome == api.Saved || strings.Contains(result.Reason, "the votes of")
+// loseAllDisks lets a change's round go as far as allowed says, until reached. Then all replicas start again, empty.
+func (g *registry) loseAllDisks(allowed func(cosigner string, r *http.Request) bool, reached func() bool) {
+	ctx, cancel := context.WithCancel(g.t.Context())
+	var wg sync.WaitGroup
+	g.intercept.Store(new(func(name string, r *http.Request) bool { return !g.sealed(0, 1, 2) || allowed(name, r) }))
+	wg.Go(func() {
+		for change := g.fresh(); !g.sealed(0, 1, 2) && sleep.For(ctx, time.Millisecond); {
+			g.at(0).Submit(ctx, []server.Submission{change})
+		}
 	})
-	if result.Outcome != api.Saved {
-		t.Skipf("known issue: %s", result.Reason)
+	g.eventually("the round has gone as far as it can", func() bool { return g.sealed(0, 1, 2) && reached() })
+	cancel()
+	wg.Wait()
+	g.intercept.Store(&allowed)
+	for i := range 3 {
+		g.kill(i)
+		g.wipe(i)
 	}
+	g.silence()
+}
+
+func TestWritesResumeAfterAllReplicasLoseTheirDisksInMidRound(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	stalled := func(g *registry) bool {
+		return slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool { return strings.Contains(g.at(i).Status().Problem, "writes have stopped") })
+	}
+	type step struct {
+		allowed func(cosigner string, r *http.Request) bool
+		reached func(*registry) bool
+	}
+	unstored := step{func(name string, _ *http.Request) bool { return name != "mirror" }, stalled}
+	stored := step{
+		func(_ string, r *http.Request) bool { return r.URL.Path != "/advance" },
+		func(g *registry) bool { return stalled(g) && g.mirrorHasOpenRound() },
+	}
+	voted := step{
+		func(_ string, r *http.Request) bool { return r.URL.Path != "/add-votes" },
+		func(g *registry) bool { return g.openVotes() >= 3 },
+	}
+	for name, steps := range map[string][]step{"before the mirror has it": {unstored}, "and again, with votes for its rival": {stored, voted}} {
+		t.Run(name, func(t *testing.T) {
+			g := newRegistry(t, 3)
+			saved := g.save(0, g.fresh())
+			g.hold(saved)
+			for i, s := range steps {
+				g.loseAllDisks(s.allowed, func() bool { return s.reached(g) })
+				if i+1 < len(steps) { // The next leader seals a round by itself.
+					g.intercept.Store(&steps[i+1].allowed)
+				}
+				for i := range 3 {
+					g.start(i)
+				}
+			}
+			g.hold(saved, g.save(0, g.fresh()))
+		})
+	}
+}
+
+// mirrorHasOpenRound reports whether the mirror's log is longer than what it has cosigned.
+func (g *registry) mirrorHasOpenRound() bool {
+	client, mirror := cosign.NewClient(nil), g.chain.Current().Config.Mirrors.Members[0]
+	defer client.Close()
+	status, err := client.Status(g.t.Context(), mirror, g.chain)
+	last, _ := status.Last(g.chain.Current())
+	log, unread := tiles.Dial(g.t.Context(), mirror.URL+"/log", http.DefaultClient)
+	return err == nil && unread == nil && log.Size() > last.Size
 }

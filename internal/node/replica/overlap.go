@@ -7,16 +7,25 @@ import (
 )
 
 // Among far cosigners a change would wait as long for the round before its own as for its own.
-// So the leader seals the next round once the open one is escrowed. At most two are open. See journal/failover.md.
+// So the leader seals the next round once the open one has its votes. At most two are open. See journal/failover.md.
 
-// reachLastStep saves the round that r overlaps, if any, and then reports whether r is in its last step.
-func (l *leader) reachLastStep(ctx context.Context, a *asker, r *cosign.Round) (bool, error) {
+// A chance waits for a step of the open round after which the next may be sealed, and reports whether that has come.
+type chance func(context.Context, *cosign.Round) bool
+
+// chancesToSealAhead has a second chance for a round whose votes came too soon, or before any change.
+func chancesToSealAhead(a *asker) []chance { return []chance{a.AwaitVotes, a.AwaitLastStep} }
+
+// overlap saves the round that r overlaps, if any. Then it uses up the chances that come before ctx ends.
+func (l *leader) overlap(ctx context.Context, a *asker, r *cosign.Round, chances *[]chance) (sealed bool, err error) {
 	if r.Overlaps() {
 		if err := l.saveEarlier(ctx, a, r); err != nil || r.Overlaps() {
 			return false, err
 		}
 	}
-	return a.AwaitLastStep(ctx, r), nil
+	for ; !sealed && err == nil && len(*chances) > 0 && (*chances)[0](ctx, r); *chances = (*chances)[1:] {
+		sealed, err = l.sealAhead()
+	}
+	return sealed, err
 }
 
 // saveEarlier commits the note of the round before r, if it comes before ctx ends. A new leader gets
@@ -42,8 +51,8 @@ func (l *leader) saveEarlier(ctx context.Context, a *asker, r *cosign.Round) err
 	return nil
 }
 
-// sealAhead commits the next round, if changes wait for one. The open round must be in its last step:
-// its votes have shut earlier leaders out, and show that the quorum is still there.
+// sealAhead commits the next round, if changes wait for one. The open round must have its votes:
+// they have shut earlier leaders out, and show that the quorum is still there.
 func (l *leader) sealAhead() (sealed bool, err error) {
 	line := *l.line.Load()
 	_, problem := l.standing()

@@ -73,7 +73,7 @@ func (g *registry) sealed(places ...int) bool {
 	})
 }
 
-// feignCopy has a leader ask for votes as if one more node had stored its open round, and then lost it.
+// feignCopy has a leader ask for votes as if the mirror had stored its open round, and then lost it.
 func (r *running) feignCopy() {
 	l, line := r.leader.Load(), *r.line.Load()
 	if l == nil || len(line) == 1 || l.asking.Load() == nil {
@@ -81,7 +81,7 @@ func (r *running) feignCopy() {
 	}
 	a := l.asking.Load()
 	if round, err := a.Begin(a.signer.Sign(line.tip().tree)); err == nil {
-		round.Copied()
+		round.Fed("mirror")
 	}
 }
 

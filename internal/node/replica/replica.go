@@ -105,6 +105,8 @@ type Replica struct {
 
 	node   atomic.Pointer[consensus.Node]
 	leader atomic.Pointer[leader]
+	// leftovers are for this replica's next leadership, or nil.
+	leftovers atomic.Pointer[leftovers]
 
 	// archiveDisk times the storing of rounds, since the archive may be slow while Raft's log is not.
 	archiveDisk consensus.DiskTimer
@@ -325,6 +327,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	tasks.Go(func() error { r.copies.awaitLogKey(working); return nil })
 	tasks.Go(func() error { r.handover.watchDisk(working, node); return nil })
 	tasks.Go(func() error { r.keepWarm(working); return nil })
+	tasks.Go(func() error { r.watchForLeftovers(working); return nil })
 	tasks.Go(func() error { r.verdicts.run(working); return nil })
 	tasks.Go(func() error { r.snapshots.run(working); return nil })
 	tasks.Go(func() error { r.lag.run(working); return nil })

@@ -51,8 +51,10 @@ func (p *Notes) ToCosign(last, next checkpoint.Tree) Need {
 //
 // Trees that have a quorum's votes lie on one chain. So what differs from such a rival can never be saved.
 // Without votes, either round may still be, and the mirror may have the only copy of the one that it holds.
-func (p *Notes) ToReplace(last, rival checkpoint.Tree) Need {
-	if !p.Voted(last, rival) {
+// But the rival needs a copy before its votes too. So it is enough that the log key has named it, which a leader does once
+// the witnesses have shut the other round out. A thief gains nothing: what the mirror has not cosigned, no head needs from it.
+func (p *Notes) ToReplace(last, rival checkpoint.Tree, named bool) Need {
+	if !named && !p.Voted(last, rival) {
 		return Votes
 	}
 	return Nothing

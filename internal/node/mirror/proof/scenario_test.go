@@ -53,8 +53,8 @@ func (s *scene) do(verb, log string) string {
 	case "witnessed", "saved":
 		note := &checkpoint.Signed{Checkpoint: checkpoint.Checkpoint{Tree: tree(log)}}
 		_ = s.notes.Show(proof.Note{Signed: note, Full: verb == "saved"}, s.holds, s.keep)
-	case "upload":
-		return s.upload(log)
+	case "upload", "upload-named":
+		return s.upload(log, verb == "upload-named")
 	case "cosign":
 		_ = s.notes.Review(s.holds, s.keep)
 		need := s.notes.ToCosign(tree(s.last), tree(log))
@@ -75,10 +75,10 @@ func (s *scene) restart() {
 	}
 }
 
-func (s *scene) upload(log string) string {
+func (s *scene) upload(log string, named bool) string {
 	for i := range len(log) {
 		if i < len(s.log) && s.log[i] != log[i] {
-			if need := s.notes.ToReplace(tree(s.last), tree(log)); need != proof.Nothing {
+			if need := s.notes.ToReplace(tree(s.last), tree(log), named); need != proof.Nothing {
 				return needs[need]
 			}
 			s.log = s.log[:i]

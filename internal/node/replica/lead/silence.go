@@ -58,8 +58,8 @@ func (t RoundTimes) ToSave(gap time.Duration) time.Duration {
 }
 
 // Pressed reports whether the length of an election decides if changes are saved within 2 s. A change
-// waits for two rounds and part of a third. Quicker rounds leave time, and slower ones use it all anyway.
+// waits for a round and a half, and a trip that is made again. Quicker rounds leave time, and slower ones use it all anyway.
 func (t RoundTimes) Pressed() bool {
-	const quick, slow = 450 * time.Millisecond, 900 * time.Millisecond
+	const quick, slow = 450 * time.Millisecond, 1200 * time.Millisecond
 	return min(t[0], t[1]) > quick && min(t[0], t[1]) < slow
 }

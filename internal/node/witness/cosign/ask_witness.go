@@ -26,6 +26,9 @@ func (a *asker) askVoter(ctx context.Context, r *Round, l lane) error {
 	opened := false
 	for range maxCalls {
 		wants, asked := a.wants(r), time.Now()
+		if l == cosigning && isClosed(r.superseded) { // the next round's vote may overtake this call
+			wants.Vote = false
+		}
 		if wants == (tally.Wants{}) { // the other lane got it all
 			return nil
 		}
@@ -63,10 +66,10 @@ func (a *asker) askVoter(ctx context.Context, r *Round, l lane) error {
 // advanceRequest returns the call that asks for wants. It fails if it cannot give a proof that the witness said it needs.
 func (a *asker) advanceRequest(r *Round, wants tally.Wants, need []uint64) (req gate.AdvanceRequest, err error) {
 	c := a.collector
-	escrow := read(r, (*tally.Tally).EscrowedNote)
+	escrow, earlier := read(r, (*tally.Tally).EscrowedNote), r.earlierEscrow()
 	a.mu.Lock()
-	if escrow == nil && r.earlier != nil && !a.whereabouts.HasCosigned(r.earlier.Size) {
-		escrow = r.earlier
+	if escrow == nil && earlier != nil && !a.whereabouts.HasCosigned(earlier.Size) {
+		escrow = earlier
 	}
 	if before := r.before.Load(); before != nil { // an earlier leader may have shown it
 		a.whereabouts.Sent(before.Signed.Size)

@@ -78,6 +78,9 @@ func (a *asker) run(ctx context.Context, l lane) {
 	pauses := retry.Doubling(firstRetry, lastRetry)
 	for ctx.Err() == nil {
 		r := a.collector.current()
+		if l == cosigning && !a.mirror {
+			a.finishEarlier(ctx, r)
+		}
 		var again <-chan time.Time
 		switch {
 		case r.Signed == nil: // there has been no round yet
@@ -102,7 +105,7 @@ func (a *asker) awaitTurn(ctx context.Context, r *Round, l lane) bool {
 	switch {
 	case !a.awaitReady(ctx, r, l):
 		return false
-	case a.mirror: // at once, or a lost round would have no copy
+	case a.mirror: // at once, since the votes may wait for its copy
 		return true
 	case !a.votes():
 		a.checkHealthUntil(ctx, r, r.reached[tally.StockAsked])
@@ -232,7 +235,7 @@ func (a *asker) ask(ctx context.Context, r *Round, l lane) error {
 func (a *asker) take(r *Round, line checkpoint.Signature, asked time.Time) {
 	// First the health, so that whoever gets the note finds the signer's time and size.
 	a.collector.health.update(a.index, func(s *Signer) {
-		s.Size, s.Latency = r.Signed.Size, time.Since(asked)
+		s.Size, s.Latency = max(s.Size, r.Signed.Size), time.Since(asked)
 		s.Signing, s.Error = true, ""
 		s.timestamp = timestamp{given: line.Time(), asked: asked, answered: time.Now()}
 	})
@@ -248,9 +251,17 @@ func (a *asker) take(r *Round, line checkpoint.Signature, asked time.Time) {
 func (a *asker) askMirror(ctx context.Context, r *Round) error {
 	asked := time.Now()
 	reply, err := a.collector.options.Push(ctx, a.to, a.signedTerm(), r)
+	if later, deferred := errors.AsType[*Deferred](err); deferred {
+		go func() { _ = a.takeFromMirror(r, later.Lines(), asked) }() // the next round's cosignature does for both
+		return nil
+	}
 	if err != nil {
 		return err
 	}
+	return a.takeFromMirror(r, reply, asked)
+}
+
+func (a *asker) takeFromMirror(r *Round, reply []byte, asked time.Time) error {
 	line, err := verifyReply(a.to, r.Signed.Checkpoint, reply)
 	if err == nil {
 		a.take(r, line, asked)

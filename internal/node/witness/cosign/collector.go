@@ -35,6 +35,7 @@ type Options struct {
 	// signature lines. It is called again after a failure, never twice at once
 	// for one mirror, and must get past a lost connection by itself. If it is nil, Collect waits
 	// for witnesses only, who cosign only a note that is escrowed already.
+	// So as not to hold up the next round's upload, it may return a [*Deferred].
 	Push func(ctx context.Context, mirror trust.Cosigner, term gate.Term, round *Round) ([]byte, error)
 	// Client makes the calls to witnesses. It may be nil.
 	Client *Client
@@ -43,7 +44,7 @@ type Options struct {
 	Allowed func() bool
 	// Ready, if set, holds every round back from the witnesses until it is closed.
 	Ready <-chan struct{}
-	// CopyFirst, if set, says which rounds get no vote until a mirror has cosigned them, or [Round.Copied] is called.
+	// CopyFirst, if set, says which rounds get no vote until [Round.Fed] has been called for a quorum of mirrors.
 	CopyFirst func(checkpoint.Tree) bool
 	// Saved is the newest fully cosigned checkpoint, or nil. Most witnesses are at its size, and
 	// it brings the others there.
@@ -183,7 +184,7 @@ func (c *Collector) begin(s, escrow *checkpoint.Signed) *Round {
 		return last
 	}
 	if escrow == nil && last.Signed != nil {
-		escrow = read(last, (*tally.Tally).EscrowedNote)
+		escrow = cmp.Or(read(last, (*tally.Tally).EscrowedNote), last.earlierEscrow())
 	}
 	c.escrow = cmp.Or(escrow, c.escrow)
 	plan := c.plan
@@ -205,10 +206,20 @@ func (c *Collector) begin(s, escrow *checkpoint.Signed) *Round {
 	last.before.Store(nil) // or every round would stay in memory
 	c.round = r
 	close(last.superseded)
-	time.AfterFunc(tally.StockPatience, func() { r.note(func(t *tally.Tally) { t.Elapsed(time.Since(plan.Began)) }) })
-	go c.hurry(r, voting, tally.Voted)
+	go c.timeVotes(r)
 	go c.hurry(r, cosigning, tally.Witnessed)
 	return r
+}
+
+// timeVotes starts the waits that count from when r's votes may be asked for.
+func (c *Collector) timeVotes(r *Round) {
+	select {
+	case <-r.copied:
+		time.AfterFunc(tally.StockPatience, func() { r.note(func(t *tally.Tally) { t.Elapsed(tally.StockPatience) }) })
+		c.hurry(r, voting, tally.Voted)
+	case <-r.superseded:
+	case <-c.open.Done():
+	}
 }
 
 // impatience is how long a step does without the witnesses that are still busy with an earlier

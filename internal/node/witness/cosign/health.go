@@ -120,7 +120,7 @@ func (c *Collector) Signers() []Signer {
 		if s.Error == "" && slices.ContainsFunc(s.tries[:], hangs) {
 			report[i].Signing, report[i].Error = false, errHanging.Error()
 		} else if s.Error == "" && unasked && !s.Signing && !s.Mirror {
-			report[i].Error = "it has not been asked, since no mirror has the open round: start a mirror or another replica"
+			report[i].Error = "it has not been asked, since too few mirrors have the open round: start the mirrors"
 		}
 	}
 	return report

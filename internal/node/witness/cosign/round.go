@@ -26,7 +26,7 @@ type Round struct {
 	superseded chan struct{}
 	// before is the round that this one overlaps, or nil.
 	before atomic.Pointer[Round]
-	// earlier is the escrowed note of the round before, or nil. It releases a witness that missed it.
+	// earlier is the newest escrowed note that there was when the round began, or nil. See [Round.earlierEscrow].
 	earlier *checkpoint.Signed
 	// refresh says that the round before had this checkpoint fully cosigned.
 	refresh bool
@@ -67,11 +67,11 @@ func (r *Round) note(event func(*tally.Tally)) {
 	}
 }
 
-// Copied lets the witnesses be asked. See Options.CopyFirst.
-func (r *Round) Copied() { r.note((*tally.Tally).Copied) }
+// Fed notes that a mirror lacks only the round's votes. See Options.CopyFirst.
+func (r *Round) Fed(mirror string) { r.note(func(t *tally.Tally) { t.Fed(mirror) }) }
 
-// Declined notes that a mirror will store the round only after the votes.
-func (r *Round) Declined(mirror string) { r.note(func(t *tally.Tally) { t.Declined(mirror) }) }
+// Followed is closed once the next round has begun.
+func (r *Round) Followed() <-chan struct{} { return r.superseded }
 
 // AwaitsCopy reports whether the witnesses may not be asked yet.
 func (r *Round) AwaitsCopy() bool { return !isClosed(r.copied) }

@@ -37,7 +37,7 @@ func (w farWorld) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // push takes one trip for the entries, and one for the votes, side by side.
 func (w farWorld) push(ctx context.Context, m trust.Cosigner, term gate.Term, r *cosign.Round) ([]byte, error) {
-	defer time.AfterFunc(w.trips[m.Name], r.Copied).Stop()
+	defer time.AfterFunc(w.trips[m.Name], func() { r.Fed(m.Name) }).Stop()
 	lines, err := w.escrowWorld.push(ctx, m, term, r)
 	if err == nil && !sleep.For(ctx, w.trips[m.Name]) {
 		return nil, ctx.Err()

@@ -95,9 +95,7 @@ func (s *scene) reply(command, name string, line checkpoint.Signature) {
 	case command == "cosign":
 		s.tally.Cosign(line, name[0] == 's')
 	case command == "copy":
-		s.tally.Copied()
-	case command == "decline":
-		s.tally.Declined(name)
+		s.tally.Fed(name)
 	case command == "paused":
 		s.tally.Paused(name)
 	case command == "tried":

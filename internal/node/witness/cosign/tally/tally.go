@@ -24,7 +24,7 @@ const (
 type Plan struct {
 	// Witnesses and Mirrors are those that are asked.
 	Witnesses, Mirrors Group
-	// CopyFirst holds the votes back until Copied. A round with a quorum's votes and no copy in reach would stop all writes.
+	// CopyFirst holds the votes back until a quorum of mirrors has stored the round. A round with a quorum's votes and no copy in reach would stop all writes.
 	CopyFirst bool
 	// Began is the leader's time at the start.
 	Began time.Time
@@ -68,15 +68,14 @@ type Tally struct {
 
 	// Only a quorum of each is kept, since mirrors and clients would pay to check more.
 	votes, witnesses, mirrors []checkpoint.Signature
-	voted, cosigned, declined map[string]bool
-	copied                    bool
+	voted, cosigned, fed      map[string]bool
 	stockReleased             bool
 	tries                     tries
 }
 
 // New starts the round for a checkpoint that bears the log's signature only.
 func New(signed *checkpoint.Signed, plan Plan) *Tally {
-	return &Tally{plan: plan, signed: signed, voted: map[string]bool{}, cosigned: map[string]bool{}, declined: map[string]bool{}, tries: newTries()}
+	return &Tally{plan: plan, signed: signed, voted: map[string]bool{}, cosigned: map[string]bool{}, fed: map[string]bool{}, tries: newTries()}
 }
 
 // Reached reports whether the round has got as far as m.
@@ -107,19 +106,13 @@ func (t *Tally) Reached(m Milestone) bool {
 // Mirrored reports whether a quorum of mirrors has cosigned in reply to this round's calls.
 func (t *Tally) Mirrored() bool { return len(t.mirrors) == t.plan.Mirrors.Quorum }
 
-// Copied notes that the round is stored where it will outlast the replicas that committed it.
-func (t *Tally) Copied() { t.copied = true }
+// Fed notes that a mirror has stored the round, or will store it only after the votes, since it keeps a lost one.
+// Such a mirror must count, or witnesses and mirrors would wait for each other.
+func (t *Tally) Fed(mirror string) { t.fed[mirror] = true }
 
-// Declined notes that a mirror keeps a lost round, and will store this one only after the votes. Once a quorum
-// has, the votes must go without a copy. Until then, any quorum that could save the round has a mirror that may take it.
-func (t *Tally) Declined(mirror string) {
-	t.declined[mirror] = true
-	t.copied = t.copied || len(t.declined) >= t.plan.Mirrors.Quorum
-}
-
-// AwaitsCopy reports whether no witness may be shown the round yet.
+// AwaitsCopy reports whether no witness may be shown the round yet. One mirror's word is not enough, since it may lie.
 func (t *Tally) AwaitsCopy() bool {
-	return t.plan.CopyFirst && !t.copied && len(t.mirrors) == 0 && t.escrow == nil
+	return t.plan.CopyFirst && len(t.fed) < t.plan.Mirrors.Quorum && t.escrow == nil
 }
 
 // Wants says what to ask a witness for, unless it is a stock one. The cosignature does
@@ -159,7 +152,7 @@ func (t *Tally) Mirror(line checkpoint.Signature) {
 	if t.cosigned[line.Name] || t.Mirrored() {
 		return
 	}
-	t.cosigned[line.Name] = true
+	t.cosigned[line.Name], t.fed[line.Name] = true, true
 	if t.mirrors = append(t.mirrors, line); t.Mirrored() {
 		t.Escrow(t.signed.With(t.mirrors...))
 	}
@@ -173,7 +166,7 @@ func (t *Tally) Escrow(note *checkpoint.Signed) {
 	}
 }
 
-// Elapsed tells the tally how long the round has lasted.
+// Elapsed tells the tally how long the votes have been asked for.
 func (t *Tally) Elapsed(d time.Duration) {
 	if d >= StockPatience && !t.Reached(Voted) {
 		t.stockReleased = true
@@ -213,7 +206,7 @@ func (t *Tally) Shortfall() string {
 	witnesses, mirrors := t.plan.Witnesses.Quorum, t.plan.Mirrors.Quorum
 	switch {
 	case t.AwaitsCopy():
-		return fmt.Sprintf("0 of the %d mirrors that it needs", mirrors)
+		return fmt.Sprintf("%d of the %d mirrors that it needs", len(t.fed), mirrors)
 	case !t.Reached(Voted):
 		return fmt.Sprintf("the votes of %d of the %d witnesses that it needs", len(t.votes), witnesses)
 	case !t.Reached(Escrowed):
