@@ -685,7 +685,7 @@ func (c *checker) checkWindow(f window) {
 		if !slices.ContainsFunc(fresh, func(w *submit) bool { return within(&w.Call) && w.Outcome == "saved" }) {
 			c.violate("C15 C18", "no-progress", "%s at %s: no new change was saved", f.Name, clock(f.Start))
 		}
-		edits, slow, slowest := 0, 0, int64(0)
+		edits, slow, slowest, slowestSaved := 0, 0, int64(0), int64(0)
 		for _, w := range fresh {
 			if !w.Raw && c.Sent[w.Change].Kind == "edit" && w.Start+2*second < f.End {
 				if edits++; w.End-w.Start > 2*second || w.Retry {
@@ -693,11 +693,13 @@ func (c *checker) checkWindow(f window) {
 						fmt.Printf("slow: %s, %.2f s in: %.400s\n", f.Name, float64(w.Start-f.Start)/1e9, w)
 					}
 				}
-				slowest = max(slowest, w.End-w.Start)
+				if slowest = max(slowest, w.End-w.Start); w.Outcome == "saved" {
+					slowestSaved = max(slowestSaved, w.End-w.Start)
+				}
 			}
 		}
 		if os.Getenv("SLOW") != "" {
-			fmt.Printf("window %s at %s: %d edits, %d slow, the slowest %.2f s\n", f.Name, clock(f.Start), edits, slow, float64(slowest)/1e9)
+			fmt.Printf("window %s at %s: %d edits, %d slow, the slowest %.2f s, the slowest saved %.2f s\n", f.Name, clock(f.Start), edits, slow, float64(slowest)/1e9, float64(slowestSaved)/1e9)
 		}
 		if f.Allows == quickWrites && slow > edits/100+1 {
 			c.violate("B10 C17 C19", "slow-writes", "%s at %s: %d of %d edits took over 2 s, or were turned away", f.Name, clock(f.Start), slow, edits)

@@ -60,6 +60,8 @@ type Round struct {
 	// Previous is the newest note that a quorum of witnesses cosigned, with the
 	// mirrors' cosignatures too if it has them, or nil.
 	Previous []byte
+	// Escrowed is the size up to which the mirrors had cosigned when this leader began, if it knows, or 0.
+	Escrowed uint64
 	// Votes waits for a quorum of witnesses' votes, and returns the checkpoint with them. If it is nil, the
 	// entries are only stored. It may be called several times, and must return when its context ends.
 	Votes func(context.Context) ([]byte, error)
@@ -135,7 +137,7 @@ func (p *Pusher) Push(ctx context.Context, r Round) ([]byte, error) {
 	if s.Origin != p.origin {
 		p.origin, p.pending, p.aligned = s.Origin, 0, false
 		if size, ok := r.likelySize(s); ok {
-			p.pending, p.next, p.inherits = size, size, size < s.Size && r.Votes != nil
+			p.pending, p.next, p.inherits = max(size, r.Escrowed), size, size < s.Size && r.Votes != nil
 			lines, err := p.push(ctx, r, s)
 			if gate.StatusOf(err) == 0 {
 				return lines, err

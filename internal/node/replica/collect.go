@@ -22,6 +22,8 @@ type asker struct {
 	epoch  uint64
 	signer *checkpoint.Signer
 	*cosign.Collector
+	// leftovers are for the first round, or nil. They belong to the goroutine that runs the rounds.
+	leftovers *leftovers
 }
 
 func (a *asker) close() {
@@ -44,10 +46,10 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 		return nil, err
 	}
 	l.keepHoldsIn(chain, key)
-	records := chain.Files()
+	records, left := chain.Files(), l.takeLeftovers(epoch.Origin)
 	feed := mirror.Feed(key, l.replica.cfg.Dial, func() mirror.Round {
 		round := mirror.RoundFrom(l.replica.archive)
-		round.Records, round.Slack = records, l.replica.cosigners.Slack()
+		round.Records, round.Slack, round.Escrowed = records, l.replica.cosigners.Slack(), left.escrowed()
 		round.Replaces = l.proven.Load() // A quorum has voted under this term, and so refuses the rounds of earlier ones.
 		if saved := l.known.Load().note; saved != nil {
 			round.Previous = saved.Bytes()
@@ -65,7 +67,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	if line := *l.line.Load(); len(line) > 1 && line[len(line)-2].epoch().Number == epoch.Number {
 		options.Before = signer.Sign(line[len(line)-2].tree)
 	}
-	a := &asker{epoch.Number, signer, cosign.NewCollector(chain, options)}
+	a := &asker{epoch.Number, signer, cosign.NewCollector(chain, options), left}
 	l.asking.Swap(a).close()
 	return a, nil
 }
@@ -79,15 +81,12 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 			return nil, u, err
 		}
 	}
-	round, err := a.Begin(a.signer.Sign(tip.tree))
+	round, err := l.begin(a, tip)
 	if err != nil {
 		return nil, nil, err
 	}
 	scouting, stop := context.WithCancel(l.ctx)
 	defer stop()
-	if left := l.replica.leftovers.Swap(nil); left != nil {
-		go left.passTo(scouting, round)
-	}
 	go l.replica.handover.scout(scouting, l.ctx, l.watch.Ask(l.age(), tip.size() == l.savedSize()))
 	for chances := chancesToSealAhead(a); ; {
 		ctx, cancel := context.WithTimeoutCause(l.ctx, retryPause, errors.New("still waiting"))
@@ -135,11 +134,12 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 	}
 }
 
-// canBeLost reports whether tree ends an open round that only a copy could bring back. An upkeep's follows from its record.
+// canBeLost reports whether tree ends an open round that only a copy could bring back. An upkeep's follows
+// from its record, and a round that another follows has had its votes already.
 func (l *leader) canBeLost(tree checkpoint.Tree) bool {
 	line := *l.line.Load()
 	i := line.find(tree)
-	return i > 0 && len(line[i].round.record) == 0
+	return i > 0 && i == len(line)-1 && len(line[i].round.record) == 0
 }
 
 // waitWithoutKey is one turn of a leader that cannot sign tip. It hands over to a replica that can. If there

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/node/cosigners"
@@ -12,6 +13,9 @@ import (
 
 // A new leader must know that the mirrors have its inherited round before it asks for votes. That trip
 // would delay every change under way, so each follower makes it during the election. See journal/copy-first.md.
+
+// firstTripPatience bounds the waits that only spare a new leader a trip. Where trips take longer, no update is quick.
+const firstTripPatience = 400 * time.Millisecond
 
 // leftovers are what the mirrors have of a lost leader's open rounds.
 type leftovers struct {
@@ -64,16 +68,52 @@ func (left *leftovers) find(ctx context.Context, dial map[string]string, epoch *
 	}
 }
 
-// passTo tells a new leader's first round what was found. The note goes first, so that the votes carry it.
-func (left *leftovers) passTo(ctx context.Context, round *cosign.Round) {
-	select {
-	case <-left.done:
-	case <-ctx.Done():
-		return
+// takeLeftovers returns the leftovers for a new leader's first round, or none if the mirrors are slow to say.
+func (l *leader) takeLeftovers(origin string) *leftovers {
+	if left := l.replica.leftovers.Swap(nil); left != nil && left.tip.Origin == origin {
+		select {
+		case <-left.done:
+			return left
+		case <-time.After(firstTripPatience):
+		case <-l.ctx.Done():
+		}
 	}
-	if round.Signed.Origin != left.tip.Origin {
-		return
+	return nil
+}
+
+// escrowed returns the size up to which the mirrors have cosigned, or 0.
+func (left *leftovers) escrowed() uint64 {
+	if left == nil || left.escrow == nil {
+		return 0
 	}
+	return left.escrow.Size
+}
+
+// begin starts the round for tip, and takes the open rounds on from where the last leader left them.
+func (l *leader) begin(a *asker, tip *sealedState) (*cosign.Round, error) {
+	left, line := a.leftovers, *l.line.Load()
+	if a.leftovers = nil; left == nil {
+		return a.Begin(a.signer.Sign(tip.tree))
+	}
+	stored := left.tip.Tree == tip.tree && len(left.storing) >= tip.epoch().Config.Mirrors.Quorum
+	// If the earlier round's votes never reached the mirrors, it would be saved only with the tip, and hold up the next seal.
+	if len(line) == 3 && !stored && line[1].epoch().Number == a.epoch && left.escrowed() < line[1].size() {
+		if earlier, err := a.Begin(a.signer.Sign(line[1].tree)); err == nil {
+			ctx, cancel := context.WithTimeout(l.ctx, firstTripPatience)
+			defer cancel()
+			left.passTo(earlier)
+			a.AwaitVotes(ctx, earlier)
+		}
+	}
+	round, err := a.Begin(a.signer.Sign(tip.tree))
+	if err == nil {
+		left.passTo(round)
+	}
+	return round, err
+}
+
+// passTo tells a round what was found. The note goes first, so that the votes carry it.
+func (left *leftovers) passTo(round *cosign.Round) {
 	round.Inherit(left.escrow)
 	if round.Signed.Tree == left.tip.Tree {
 		for _, name := range left.storing {

@@ -198,7 +198,7 @@ func (c *Collector) begin(s, escrow *checkpoint.Signed) *Round {
 	}
 	switch {
 	case refresh:
-	case last.Signed == nil && c.options.Before != nil:
+	case last.Signed == nil && c.options.Before != nil && c.options.Before.Size < s.Size:
 		r.before.Store(newRound(c.options.Before, plan))
 	case last.Signed != nil && !last.delivered():
 		r.before.Store(last)
