@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -90,7 +91,13 @@ func (m *Mirror) addEntries(body *bufio.Reader, until uint64) (checkpoint.Signat
 	if err != nil {
 		return none, witness.Malformed(fmt.Errorf("malformed add-entries request: %w", err))
 	}
-	target, holes, err := m.target(u)
+	var target *gate.Approval
+	var holes merkle.Holes
+	untilNotOvertaken(func() bool {
+		beyond := m.isBeyondPending(u)
+		target, holes, err = m.target(u)
+		return err != nil && beyond
+	})
 	if err != nil {
 		return none, err
 	}
@@ -110,7 +117,11 @@ func (m *Mirror) addEntries(body *bufio.Reader, until uint64) (checkpoint.Signat
 		if err := m.provePackage(target, &p, holes); err != nil {
 			return none, err
 		}
-		if err := m.store.NoteWrite(m.addPackage(target, &p, until)); err != nil {
+		untilNotOvertaken(func() bool {
+			err = m.addPackage(target, &p, until)
+			return gate.StatusOf(err) == statusNeedsDocument
+		})
+		if m.store.NoteWrite(err) != nil {
 			return none, err
 		}
 		if until < p.end {
@@ -126,6 +137,15 @@ func (m *Mirror) awaitSealing() {
 	for began := time.Now(); m.archive.Log.Unsealed() > maxUnsealed && time.Since(began) < sealingWait; {
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// isBeyondPending reports whether u goes on from the log, to a checkpoint that the mirror has not been shown.
+func (m *Mirror) isBeyondPending(u upload) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	g := m.store.State()
+	return g.Fence == nil && u.origin == m.epoch.Origin && u.start <= m.archive.Log.Size() && u.end > g.Last.Size &&
+		!slices.ContainsFunc(m.pending.preferred(), func(a *gate.Approval) bool { return a.Signed.Size == u.end })
 }
 
 // target returns the pending checkpoint that an upload aims at.

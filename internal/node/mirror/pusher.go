@@ -82,6 +82,8 @@ type Round struct {
 	// Fed, if set, is called whenever the mirror has taken more entries or verdicts than ever before,
 	// or a part on the way to them.
 	Fed func()
+
+	noteFollows bool // see [Pusher.uploadThenNote]
 }
 
 // RoundFrom returns a Round that draws on a leader's archive, for the caller to complete.
@@ -178,10 +180,11 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) (lines
 	defer cancel()
 	resumes := p.aligned && p.unvoted == s.Tree
 	p.aligned, p.unvoted = false, checkpoint.Tree{}
+	noted := func() error { return nil }
 	for call := range maxVoteCalls {
 		votes := p.sendVotes(ctx, r)
 		if call > 0 || !resumes {
-			if lines, err = p.uploadOver(ctx, r, s); gate.StatusOf(err) != statusNeedsVotes {
+			if lines, noted, err = p.uploadThenNote(ctx, r, s); gate.StatusOf(err) != statusNeedsVotes {
 				break
 			}
 			p.declined = isDeclined(err)
@@ -197,6 +200,9 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) (lines
 		if lines, again, err = votes.wait(ctx, followed); !again {
 			break
 		}
+	}
+	if err == nil || gate.StatusOf(err) == statusNeedsPrevious {
+		err = cmp.Or(noted(), err)
 	}
 	// Aligning and uploading again would add six round trips to a round that is slow already.
 	if _, waits := errors.AsType[lacksVotes](err); waits {
@@ -231,7 +237,7 @@ func isDeclined(err error) bool {
 func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]byte, error) {
 	var before errgroup.Group
 	before.Go(func() error { return p.addCheckpoint(ctx, r, s) })
-	if r.Previous != nil {
+	if r.Previous != nil && !r.noteFollows {
 		before.Go(func() error {
 			_, err := p.post(ctx, addCosignedPath, r.Previous)
 			return err

@@ -3,48 +3,78 @@ package mirror
 import (
 	"context"
 	"time"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/base/retry"
 )
 
-// The votes wait for the mirrors' copies of the round, so each trip of an upload
-// delays every write. The entries then follow their checkpoint and documents without waiting for the replies.
-// A mirror refuses entries that overtake those, and they are sent again in their turn.
+// The votes wait for the mirrors' copies of the round, so each trip of an upload, and each write that it waits for,
+// delays every change. So the entries go beside their checkpoint and documents, and the last round's note goes after them.
 
 const (
-	headStart = 20 * time.Millisecond
 	// maxEarly bounds the bytes that may be sent twice.
 	maxEarly = firstPart
+	// overtakenPatience is how long a mirror lets entries wait for the checkpoint or the documents that they have overtaken.
+	// After that, or at a mirror of 0.15.0, they are refused, and sent again in their turn.
+	overtakenPatience = 200 * time.Millisecond
 )
+
+func (r Round) awaitsCopy() bool { return r.AwaitsCopy != nil && r.AwaitsCopy() }
 
 // An earlyUpload is an add-entries call ahead of its turn.
 type earlyUpload struct {
-	timer *time.Timer // nil if there is no such call
 	done  chan struct{}
 	taken bool
 	lines []byte
 	err   error
 }
 
-// sendEarly posts body after headStart, if it ends the round and the votes still wait for a copy.
+// sendEarly posts body, if it ends the round and the votes still wait for a copy.
 func (p *Pusher) sendEarly(ctx context.Context, r Round, body []byte, endsRound bool) *earlyUpload {
 	e := &earlyUpload{done: make(chan struct{})}
-	if r.AwaitsCopy == nil || !endsRound || len(body) > maxEarly {
+	if !r.awaitsCopy() || !endsRound || len(body) > maxEarly {
+		close(e.done)
 		return e
 	}
-	e.timer = time.AfterFunc(headStart, func() {
+	go func() {
 		defer close(e.done)
-		if r.AwaitsCopy() && ctx.Err() == nil {
-			e.lines, e.err = p.call(ctx, addEntriesPath, body, r.Slack)
-			e.taken = e.err == nil || hasStatus(e.err, statusNeedsVotes)
-		}
-	})
+		e.lines, e.err = p.call(ctx, addEntriesPath, body, r.Slack)
+		e.taken = e.err == nil || hasStatus(e.err, statusNeedsVotes)
+	}()
 	return e
 }
 
-// wait reports whether the mirror has stored the entries. A call that has not begun is dropped.
+// wait reports whether the mirror has stored the entries.
 func (e *earlyUpload) wait() bool {
-	if e.timer == nil || e.timer.Stop() {
-		return false
-	}
 	<-e.done
 	return e.taken
+}
+
+// uploadThenNote is uploadOver with r.Previous sent last, if the votes wait and the mirror has that note's entries.
+// It does not wait for the note's reply, and noted does.
+func (p *Pusher) uploadThenNote(ctx context.Context, r Round, s *checkpoint.Signed) (lines []byte, noted func() error, err error) {
+	if saved, ok := r.likelySize(s); !ok || p.next < saved || !r.awaitsCopy() {
+		lines, err = p.uploadOver(ctx, r, s)
+		return lines, func() error { return nil }, err
+	}
+	r.noteFollows = true
+	lines, err = p.uploadOver(ctx, r, s)
+	reply := make(chan error, 1)
+	go func() {
+		_, err := p.call(ctx, addCosignedPath, r.Previous, r.Slack)
+		reply <- refusal(err)
+	}()
+	return lines, func() error { return <-reply }, err
+}
+
+// untilNotOvertaken repeats a mirror's step of an upload for as long as that may mend it.
+func untilNotOvertaken(step func() (overtook bool)) {
+	ctx, cancel := context.WithTimeout(context.Background(), overtakenPatience)
+	defer cancel()
+	pauses := retry.Doubling(time.Millisecond/2, 4*time.Millisecond)
+	for step() {
+		if !pauses.Wait(ctx) {
+			return
+		}
+	}
 }

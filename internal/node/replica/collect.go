@@ -45,8 +45,9 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.keepHoldsIn(chain, key)
 	records, left := chain.Files(), l.takeLeftovers(epoch.Origin)
+	cast, latestHolds := l.headStartIn(left)
+	l.keepHoldsIn(chain, key, latestHolds)
 	feed := mirror.Feed(key, l.replica.cfg.Dial, func() mirror.Round {
 		round := mirror.RoundFrom(l.replica.archive)
 		round.Records, round.Slack, round.Escrowed = records, l.replica.cosigners.Slack(), left.escrowed()
@@ -59,7 +60,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	options := cosign.Options{
 		Prove: l.replica.archive.Log.ProveConsistency, Push: feed, Client: l.replica.cosigners,
 		Allowed: l.raft.Holds, Term: l.raft.Term(), LogKey: key, Saved: l.known.Load().note,
-		CopyFirst: l.canBeLost,
+		CopyFirst: l.canBeLost, Cast: cast,
 	}
 	if l.line.Load().base().epoch().Number < epoch.Number {
 		options.Ready = l.keeper.Load().Carry()
@@ -150,7 +151,7 @@ func (l *leader) waitWithoutKey(tip *sealedState, why error) (*upkeepRequest, er
 		return nil, errLineMoved
 	}
 	if l.keeper.Load() == nil {
-		l.keepHoldsIn(tip.chain, nil)
+		l.keepHoldsIn(tip.chain, nil, nil)
 	}
 	l.replica.handover.toAnyFit(l.ctx, "it has the log key")
 	select {

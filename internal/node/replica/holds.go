@@ -61,20 +61,20 @@ func (a *advancer) applyHolds(body []byte) error {
 }
 
 // keepHoldsIn starts the keeper of chain's newest epoch, in place of any other.
-func (l *leader) keepHoldsIn(chain *trust.Chain, logKey *sig.PrivateKey) {
+func (l *leader) keepHoldsIn(chain *trust.Chain, logKey *sig.PrivateKey, latest <-chan struct{}) {
 	l.keeper.Load().Close()
 	l.keeper.Store(holds.Start(holds.Config{
 		Chain: chain, LogKey: logKey, Ask: l.replica.cosigners.Holds, Teach: l.replica.cosigners.OpenEpoch, Leads: l.raft.Confirm, Copy: l.holdsCopy.Load,
-		Commit: func(c *holds.Copy) error { return l.raft.Propose(0, holdsCommand(c)) },
+		Latest: latest, Commit: func(c *holds.Copy) error { return l.raft.Propose(0, holdsCommand(c)) },
 	}))
 	go l.squareReplacements(l.keeper.Load())
 }
 
-// awaitHolds returns nil once this leader knows the holds. It asked the witnesses beside its first round, so that takes no further trip.
+// awaitHolds returns nil once this leader knows the holds. It asked the witnesses beside its first round or before, so that takes no further trip.
 func (l *leader) awaitHolds(patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(l.ctx, patience)
 	defer cancel()
-	return l.keeper.Load().AwaitHeard(ctx)
+	return l.keeper.Load().AwaitComplete(ctx)
 }
 
 // handHoldsOn comes before an upkeep, which may change the witnesses. No replica can tell that its own copy

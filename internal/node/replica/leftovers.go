@@ -7,44 +7,90 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/mirror"
+	"meridian.example/cadastre/internal/node/replica/holds"
+	"meridian.example/cadastre/internal/node/replica/lead"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
 
-// A new leader must know that the mirrors have its inherited round before it asks for votes. That trip
-// would delay every change under way, so each follower makes it during the election. See journal/copy-first.md.
+// A new leader would spend one trip to learn that the mirrors have its inherited round, and another on replies that the
+// last leader never got. Every change under way would wait for both. So a follower starts them as soon as its leader
+// falls silent, with calls that change nothing, and uses the answers if it is elected. See journal/copy-first.md.
 
-// firstTripPatience bounds the waits that only spare a new leader a trip. Where trips take longer, no update is quick.
-const firstTripPatience = 400 * time.Millisecond
+const (
+	// firstTripPatience bounds the waits that only spare a new leader a trip. Where trips take longer, no update is quick.
+	firstTripPatience = 400 * time.Millisecond
+	// leftoversLast is longer than an election, and than the calls that are worth waiting for.
+	leftoversLast = 2 * time.Second
+)
 
-// leftovers are what the mirrors have of a lost leader's open rounds.
+// leftovers are what the cosigners have of a lost leader's open rounds.
 type leftovers struct {
-	tip  checkpoint.Checkpoint
-	done chan struct{}
+	tip     checkpoint.Checkpoint
+	asked   time.Time
+	askedIn lead.Moment
 
-	// These are set once done is closed.
+	// The witnesses are asked only where rounds are slow, by the replicas that are likely to lead.
+	cast        []*cosign.CastVotes
+	latestHolds chan struct{} // see [holds.Config.Latest]
+
+	// done is closed once the mirrors' answers below are set.
+	done    chan struct{}
 	escrow  *checkpoint.Signed // or nil
 	storing []string           // the mirrors that have tip
 }
 
-// watchForLeftovers asks the mirrors whenever this replica gives up a leader that had open rounds.
-func (r *Replica) watchForLeftovers(ctx context.Context) {
-	for {
-		status := r.raftStatus()
-		select {
-		case <-ctx.Done():
-			return
-		case <-status.Reign.Done():
-		}
-		if line := *r.line.Load(); status.Leader != 0 && status.Leader != r.group.Self() && len(line) > 1 {
-			tip := line.tip()
-			left := &leftovers{tip: checkpoint.Checkpoint{Origin: tip.epoch().Origin, Tree: tip.tree}, done: make(chan struct{})}
-			if seal, err := r.archive.Log.Hash(0, tip.size()-1); err == nil {
-				r.leftovers.Store(left)
-				go left.find(ctx, r.cfg.Dial, tip.epoch(), seal)
-			}
-		}
+// seekLeftovers starts the calls, unless it has just done so.
+func (r *Replica) seekLeftovers(ctx context.Context, soon bool) {
+	line, earlier := *r.line.Load(), r.leftovers.Load()
+	epoch := line.tip().epoch()
+	left := &leftovers{
+		tip: checkpoint.Checkpoint{Origin: epoch.Origin, Tree: line.tip().tree}, asked: time.Now(), askedIn: r.momentOf(r.raftStatus().Term),
+		latestHolds: make(chan struct{}), done: make(chan struct{}),
 	}
+	if len(line) == 1 || earlier != nil && earlier.tip == left.tip && time.Since(earlier.asked) < firstTripPatience {
+		return
+	}
+	seal, err := r.archive.Log.Hash(0, left.tip.Size-1)
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	time.AfterFunc(leftoversLast, cancel) // Ending the slower calls sooner would close connections that the rounds need.
+	go left.find(ctx, r.cfg.Dial, epoch, seal)
+	// Before an epoch's first cosignature, even a call with no term gets a new vote.
+	if soon && r.roundTimes.Load().Pressed() && line.base().epoch().Number == epoch.Number && line.base().note != nil {
+		r.askWitnessesAhead(ctx, line, left)
+	}
+	r.leftovers.Store(left)
+}
+
+func (r *Replica) askWitnessesAhead(ctx context.Context, line line, left *leftovers) {
+	chain, epoch := line.tip().chain, line.tip().epoch()
+	key, err := r.logKeys.of(&epoch.Config)
+	if err != nil {
+		return
+	}
+	signer, err := epoch.Signer(key)
+	if err != nil {
+		return
+	}
+	for _, open := range line[1:] {
+		left.cast = append(left.cast, r.cosigners.AskCastVotes(ctx, epoch, signer.Sign(open.tree)))
+	}
+	go func() {
+		if holds.IsLatest(ctx, holds.Config{Chain: chain, Ask: r.cosigners.Holds, Copy: r.holdsCopy.Load}) {
+			close(left.latestHolds)
+		}
+	}()
+}
+
+// headStartIn returns the witnesses' answers, unless Raft may have lost a round or an edit of the holds.
+func (l *leader) headStartIn(left *leftovers) (cast []*cosign.CastVotes, latestHolds <-chan struct{}) {
+	if left == nil || l.outlook.Wary || left.askedIn.MayHideLeap(l.replica.momentOf(l.raft.Term())) {
+		return nil, nil
+	}
+	return left.cast, left.latestHolds
 }
 
 // find returns once a quorum of the mirrors has answered. The tip ends in seal.
@@ -70,7 +116,7 @@ func (left *leftovers) find(ctx context.Context, dial map[string]string, epoch *
 
 // takeLeftovers returns the leftovers for a new leader's first round, or none if the mirrors are slow to say.
 func (l *leader) takeLeftovers(origin string) *leftovers {
-	if left := l.replica.leftovers.Swap(nil); left != nil && left.tip.Origin == origin {
+	if left := l.replica.leftovers.Swap(nil); left != nil && left.tip.Origin == origin && time.Since(left.asked) < leftoversLast {
 		select {
 		case <-left.done:
 			return left

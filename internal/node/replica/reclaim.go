@@ -128,7 +128,9 @@ func (l *leader) carryHoldsInto(ctx context.Context, next *trust.Epoch, s *shown
 	case last.Number == next.Number || l.keeper.Load() == nil:
 		return l.handHoldsOn(ctx, next.Record, false)
 	}
-	return l.awaitHolds(handOnPatience) // This upkeep was replaced, so its witnesses may never answer.
+	ctx, cancel := context.WithTimeout(l.ctx, handOnPatience) // This upkeep was replaced, so its witnesses may never answer.
+	defer cancel()
+	return l.keeper.Load().AwaitHeard(ctx)
 }
 
 // roundTowards returns the first round on the way to tree that the line lacks.

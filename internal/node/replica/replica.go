@@ -301,6 +301,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 		Group: r.group, Machine: machine{r}, Logger: r.log, CompactEvery: r.cfg.compactEvery,
 		Replacements: r.surveyor.witnessedReplacements,
 		Blanker:      blanker{erased: r.archive.Documents.Erased, saved: eraser.savedTree},
+		MaySucceed:   r.seekLeftovers,
 		Overloaded:   r.outbox.isOverloaded,
 		Pressed:      func() bool { return r.roundTimes.Load().Pressed() },
 	})
@@ -327,7 +328,6 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	tasks.Go(func() error { r.copies.awaitLogKey(working); return nil })
 	tasks.Go(func() error { r.handover.watchDisk(working, node); return nil })
 	tasks.Go(func() error { r.keepWarm(working); return nil })
-	tasks.Go(func() error { r.watchForLeftovers(working); return nil })
 	tasks.Go(func() error { r.verdicts.run(working); return nil })
 	tasks.Go(func() error { r.snapshots.run(working); return nil })
 	tasks.Go(func() error { r.lag.run(working); return nil })

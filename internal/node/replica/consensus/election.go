@@ -13,6 +13,9 @@ import (
 // The library would wait a random time before an election, of up to twice electionTicks, and
 // every change under way waits with it. Here followers give a leader up together, and stand in turn.
 
+// Later turns of an early election than earlyTurns would fall among the first of the usual one, and split the vote.
+const earlyTurns = (lead.UsualSilence - lead.ShortSilence) / 2
+
 // A followedLeader is the last that this node knew of, even if it has given that one up.
 type followedLeader struct {
 	id, term uint64
@@ -24,6 +27,7 @@ type followedLeader struct {
 func (s *session) streamBroke(id uint64) {
 	if s.raft.BasicStatus().Lead == id {
 		_ = s.raft.ForgetLeader()
+		s.prepareToSucceed(id)
 		s.campaignIn(s.turnAfter(id), 0)
 	}
 }
@@ -53,15 +57,23 @@ func (s *session) heedSilence(status raft.BasicStatus) {
 	if f.id == raft.None || f.id == s.Group.Self() || status.GetTerm() != f.term {
 		return
 	}
-	giveUp, early := f.silence.Tick(s.Pressed != nil && s.period() == tick && s.Pressed())
+	pressed := s.Pressed != nil && s.period() == tick && s.Pressed()
+	giveUp, early := f.silence.Tick(pressed)
+	if giveUp || pressed && f.silence.Worries() {
+		s.prepareToSucceed(f.id)
+	}
 	if !giveUp {
 		return
 	}
 	_ = s.raft.ForgetLeader()
-	// Later turns of an early election would fall among the first of the usual one, and split the vote.
-	const earlyTurns = (lead.UsualSilence - lead.ShortSilence) / 2
 	if turn := s.turnAfter(f.id); !early || turn <= earlyTurns {
 		s.campaignIn(turn, 0)
+	}
+}
+
+func (s *session) prepareToSucceed(leader uint64) {
+	if soon := s.turnAfter(leader) <= earlyTurns; s.MaySucceed != nil {
+		s.wg.Go(func() { s.MaySucceed(s.ctx, soon) })
 	}
 }
 

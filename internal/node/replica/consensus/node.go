@@ -68,6 +68,8 @@ type Config struct {
 	Blanker Blanker
 	// Pressed, if set, reports whether commands have no time to spare for an election. See [lead.Silence].
 	Pressed func() bool
+	// MaySucceed, if set, is called when the leader may be lost, perhaps twice for one silence. Soon says that this node's turn to stand is early.
+	MaySucceed func(ctx context.Context, soon bool)
 	// Overloaded, if set, reports whether this replica is turning a flood away. It must not wait for a lock.
 	Overloaded func() bool
 	// Replacements, if set, returns what a leader has left with parties outside the group, for Node.Recall. It may block until ctx ends.

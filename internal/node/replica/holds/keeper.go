@@ -48,6 +48,8 @@ type Config struct {
 	Commit func(*Copy) error
 	// Leads reports whether a majority has followed this leader since the call began.
 	Leads func() bool
+	// Latest, if set, is closed if [IsLatest] was true, and Raft can have lost nothing since that was asked. Later edits are in Raft.
+	Latest <-chan struct{}
 	// Ask is cosign.Client.Holds.
 	Ask func(context.Context, trust.Cosigner, *trust.Chain, gate.HoldsRequest) (*gate.HoldList, error)
 	// Teach is cosign.Client.OpenEpoch.
@@ -99,19 +101,25 @@ func (k *Keeper) Close() {
 	defer k.editing.Unlock()
 }
 
-// AwaitHeard returns nil once the copy has all that was ever confirmed. Until then the leader must admit nothing.
-func (k *Keeper) AwaitHeard(ctx context.Context) error {
+// AwaitHeard returns nil once this keeper has heard the witnesses, and so knows their editions.
+func (k *Keeper) AwaitHeard(ctx context.Context) error { return k.await(ctx, nil) }
+
+// AwaitComplete returns nil once the copy has all that was ever confirmed. Until then the leader must admit nothing.
+func (k *Keeper) AwaitComplete(ctx context.Context) error { return k.await(ctx, k.Latest) }
+
+func (k *Keeper) await(ctx context.Context, or <-chan struct{}) error {
 	if k.hasHeard() {
 		return nil
 	}
 	select {
 	case <-k.heard:
-		return nil
+	case <-or:
 	case <-k.ctx.Done():
 		return ErrEnded
 	case <-ctx.Done():
 		return ErrUnheard
 	}
+	return nil
 }
 
 func (k *Keeper) hasHeard() bool {

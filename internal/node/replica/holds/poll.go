@@ -53,6 +53,12 @@ func Read(ctx context.Context, c Config) (list List, _ error) {
 	return list, nil
 }
 
+// IsLatest reports whether the witnesses keep no later list than the copy, for a replica that need not lead. Of c it needs only Chain, Ask and Copy.
+func IsLatest(ctx context.Context, c Config) bool {
+	later, err := (&Keeper{Config: c, epoch: c.Chain.Current(), ctx: ctx}).read(c.Copy().edition())
+	return err == nil && later == nil
+}
+
 // inAnyRound returns how many witnesses that are not stock every quorum has.
 func inAnyRound(group trust.Group) int {
 	n := group.Quorum

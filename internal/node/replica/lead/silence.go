@@ -41,6 +41,9 @@ func (s *Silence) Tick(pressed bool) (giveUp, early bool) {
 	return early || s.ticks == UsualSilence, early
 }
 
+// Worries reports whether a steady leader has just missed a heartbeat. That is too little to give it up, but enough to prepare.
+func (s *Silence) Worries() bool { return s.ticks == unsteadySilence && s.unsteadyFor == 0 }
+
 // RoundTimes are how long the last two rounds were open at a replica.
 type RoundTimes [2]time.Duration
 

@@ -52,6 +52,8 @@ type Options struct {
 	// Before is the checkpoint that precedes the first to be collected, with the log's signature only, or nil.
 	// The first round overlaps it, since an earlier leader may have left it in its last step.
 	Before *checkpoint.Signed
+	// Cast count as replies to the rounds' own calls. They shut no earlier leader out, so they are only for a leader that can lack no round.
+	Cast []*CastVotes
 	// Term, unless it is 0, is signed with LogKey and sent with each request. A
 	// cosigner that has had one refuses those of earlier terms.
 	Term   uint64
