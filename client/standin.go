@@ -25,7 +25,7 @@ const (
 	// A replica counts as silent after slowFactor times as long as its last status took, within these bounds.
 	shortestSilence, longestSilence = 150 * time.Millisecond, 300 * time.Millisecond
 	// comparisonLasts is how long one comparison serves all the writes at a replica.
-	comparisonLasts = 100 * time.Millisecond
+	comparisonLasts = 200 * time.Millisecond
 	// standInWait is enough to connect across an ocean, and ask.
 	standInWait = time.Second
 	// usualLag is how long a sound replica may take to get a checkpoint that another has.

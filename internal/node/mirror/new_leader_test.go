@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -24,13 +26,16 @@ func TestNewLeaderNeedsOneTripForARoundThatTheMirrorHasCosigned(t *testing.T) {
 	for began, warm := time.Now(), false; !warm && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
 		_, warm = warmChallenges.Load(f.url)
 	}
-	empty, err := f.pusher.emptyUpload(f.round(), f.signed())
-	must(t, err)
 	var secondTrips atomic.Int32
+	uploaded, upload := context.WithTimeout(t.Context(), time.Minute)
+	defer upload()
 	mirror := f.mirror.Handler()
 	f.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		unsigned := r.URL.Path == addDocumentsPath && r.Header.Get("Authorization") == ""
-		if unsigned || r.URL.Path == addEntriesPath && r.ContentLength != int64(len(empty)) {
+		if r.URL.Path == addEntriesPath {
+			upload()
+		}
+		<-uploaded.Done() // No reply comes before the entries.
+		if r.URL.Path == addDocumentsPath && r.Header.Get("Authorization") == "" || !errors.Is(uploaded.Err(), context.Canceled) {
 			secondTrips.Add(1)
 		}
 		mirror.ServeHTTP(w, r)

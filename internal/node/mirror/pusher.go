@@ -243,20 +243,12 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 			return err
 		})
 	}
-	var cosigned []byte
-	if p.inherits { // A mirror that has cosigned the round already says so a trip sooner.
-		p.inherits = false
-		if empty, err := p.emptyUpload(r, s); err == nil {
-			before.Go(func() error {
-				cosigned, _ = p.send(ctx, addEntriesPath, empty) // without them, the upload goes on
-				return nil
-			})
-		}
-	}
+	urgent := p.inherits || r.awaitsCopy()
+	p.inherits = false
 	for resent := false; ; {
 		u := upload{s.Origin, min(p.next, s.Size), s.Size}
 		body, end, keys, err := p.pack(r.Log, u)
-		early := p.sendEarly(ctx, r, body, err == nil && end == u.end)
+		early := p.sendEarly(ctx, r, body, urgent && err == nil && end == u.end)
 		var unsent []document.Key
 		if err == nil {
 			unsent, err = p.addSomeDocuments(ctx, r, keys)
@@ -273,9 +265,6 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 		}
 		if err := errors.Join(before.Wait(), err); err != nil {
 			return nil, err
-		}
-		if cosigned != nil {
-			return cosigned, nil
 		}
 		if early.wait() {
 			return early.lines, refusal(early.err)
@@ -310,12 +299,6 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 		}
 		return lines, err
 	}
-}
-
-// emptyUpload returns an add-entries body that ends at s, and has no entries.
-func (p *Pusher) emptyUpload(r Round, s *checkpoint.Signed) ([]byte, error) {
-	body, _, _, err := p.pack(r.Log, upload{s.Origin, s.Size, s.Size})
-	return body, err
 }
 
 // reached notes how far an upload has got.
@@ -389,7 +372,7 @@ func (p *Pusher) align(ctx context.Context, r Round, s *checkpoint.Signed) error
 // alignUnread is align for a mirror whose log cannot be read. An empty upload draws its size from it, as
 // tlog-mirror has it. The mirror proves whatever it is sent, so a wrong guess only costs time.
 func (p *Pusher) alignUnread(ctx context.Context, r Round, s *checkpoint.Signed) error {
-	empty, err := p.emptyUpload(r, s)
+	empty, _, _, err := p.pack(r.Log, upload{s.Origin, s.Size, s.Size})
 	if err != nil {
 		return err
 	}

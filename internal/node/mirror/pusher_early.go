@@ -29,10 +29,10 @@ type earlyUpload struct {
 	err   error
 }
 
-// sendEarly posts body, if it ends the round and the votes still wait for a copy.
-func (p *Pusher) sendEarly(ctx context.Context, r Round, body []byte, endsRound bool) *earlyUpload {
+// sendEarly posts body, if it is wanted at once and is not large.
+func (p *Pusher) sendEarly(ctx context.Context, r Round, body []byte, wanted bool) *earlyUpload {
 	e := &earlyUpload{done: make(chan struct{})}
-	if !r.awaitsCopy() || !endsRound || len(body) > maxEarly {
+	if !wanted || len(body) > maxEarly {
 		close(e.done)
 		return e
 	}

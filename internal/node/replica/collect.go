@@ -46,7 +46,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 		return nil, err
 	}
 	records, left := chain.Files(), l.takeLeftovers(epoch.Origin)
-	cast, latestHolds := l.headStartIn(left)
+	cast, latestHolds := l.takeHeadStart(left)
 	l.keepHoldsIn(chain, key, latestHolds)
 	feed := mirror.Feed(key, l.replica.cfg.Dial, func() mirror.Round {
 		round := mirror.RoundFrom(l.replica.archive)
@@ -183,10 +183,13 @@ func (l *leader) reclaimUntilQuorum(a *asker, round *cosign.Round) (note *checkp
 // keepWarm holds connections to the cosigners open, so that after an election
 // the first round does not start with handshakes.
 func (r *Replica) keepWarm(ctx context.Context) {
-	for pause := time.Second; sleep.For(ctx, pause); pause = warmEvery {
-		if r.leader.Load() == nil {
+	var warmed time.Time
+	for wasPressed := false; sleep.For(ctx, time.Second); {
+		pressed := r.roundTimes.Load().Pressed()
+		if r.leader.Load() == nil && (time.Since(warmed) >= warmEvery || pressed && !wasPressed) {
+			warmed, wasPressed = time.Now(), pressed
 			config := &r.line.Load().tip().epoch().Config
-			r.cosigners.Warm(ctx, config.Witnesses)
+			r.cosigners.Warm(ctx, config.Witnesses, pressed)
 			mirror.Warm(ctx, r.cfg.Dial, config.Mirrors)
 		}
 	}

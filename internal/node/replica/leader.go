@@ -37,8 +37,10 @@ type leader struct {
 	asking         atomic.Pointer[asker]
 	keeper         atomic.Pointer[holds.Keeper]
 	began          time.Time
-	firstEpoch     uint64      // of the tip that it inherited
-	watch          *lead.Watch // belongs to the goroutine that runs the rounds
+	// resentBy is when the changes that the last leader had not sealed will have come here, or zero.
+	resentBy   time.Time
+	firstEpoch uint64      // of the tip that it inherited
+	watch      *lead.Watch // belongs to the goroutine that runs the rounds
 }
 
 // lead runs rounds until the leadership ends, or until the line moves under it.

@@ -20,6 +20,9 @@ import (
 const (
 	// firstTripPatience bounds the waits that only spare a new leader a trip. Where trips take longer, no update is quick.
 	firstTripPatience = 400 * time.Millisecond
+	// resendTime is how much later than a follower the client library finds a leader lost, and has sent its changes
+	// to another replica. Those have waited longest, so a leader with a head start does not seal without them.
+	resendTime = 375 * time.Millisecond
 	// leftoversLast is longer than an election, and than the calls that are worth waiting for.
 	leftoversLast = 2 * time.Second
 )
@@ -85,10 +88,13 @@ func (r *Replica) askWitnessesAhead(ctx context.Context, line line, left *leftov
 	}()
 }
 
-// headStartIn returns the witnesses' answers, unless Raft may have lost a round or an edit of the holds.
-func (l *leader) headStartIn(left *leftovers) (cast []*cosign.CastVotes, latestHolds <-chan struct{}) {
+// takeHeadStart returns the witnesses' answers, unless Raft may have lost a round or an edit of the holds.
+func (l *leader) takeHeadStart(left *leftovers) (cast []*cosign.CastVotes, latestHolds <-chan struct{}) {
 	if left == nil || l.outlook.Wary || left.askedIn.MayHideLeap(l.replica.momentOf(l.raft.Term())) {
 		return nil, nil
+	}
+	if left.cast != nil {
+		l.resentBy = left.asked.Add(resendTime)
 	}
 	return left.cast, left.latestHolds
 }

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"context"
+	"time"
 
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 )
 
@@ -58,10 +60,11 @@ func (l *leader) sealAhead() (sealed bool, err error) {
 	_, problem := l.standing()
 	// An epoch's opening, and a round that may have a lost one for a rival, are saved by themselves.
 	plain := len(line) == 2 && len(line.tip().round.record) == 0 && !l.outlook.Racing(line.base().size())
-	if !plain || problem != nil || l.clocks.Load() == nil || l.upkeepsWaiting.Load() > 0 || !l.watch.SealsAhead(l.age()) {
+	if !plain || problem != nil || l.clocks.Load() == nil || l.upkeepsWaiting.Load() > 0 || !l.watch.SealsAhead(time.Since(line.tip().openedAt)) {
 		return false, nil
 	}
 	l.accept(line.base())
+	sleep.For(l.ctx, time.Until(l.resentBy))
 	l.awaitHeld()
 	if len(l.wake) == 0 || !l.pace.Allow() {
 		return false, nil

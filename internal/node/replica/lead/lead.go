@@ -173,10 +173,10 @@ func (w *Watch) CommitPatience(roundTrip time.Duration, own Disk) time.Duration 
 // Committed notes how long a command waited for a majority of the replicas.
 func (w *Watch) Committed(took time.Duration) { w.commits = [2]time.Duration{w.commits[1], took} }
 
-// SealsAhead reports whether to seal the next round, now that the open one has its votes. That
+// SealsAhead reports whether to seal the next round, now that one which has been open for so long has its votes. That
 // gains nothing where the pace sets the wait, and its commit would delay the open round where the disks do.
-func (w *Watch) SealsAhead(now time.Duration) bool {
-	return now-w.began > max(RoundInterval, 2*min(w.commits[0], w.commits[1]))
+func (w *Watch) SealsAhead(open time.Duration) bool {
+	return open > max(RoundInterval, 2*min(w.commits[0], w.commits[1]))
 }
 
 // QuorumIsStale reports whether to see that the quorum is still there before

@@ -48,8 +48,8 @@ func (s *scene) do(command string, a scenario.Arguments) string {
 		return ""
 	case "seal":
 		return scenario.Those(map[string]bool{"recheck": s.watch.QuorumIsStale(a.Time("at"))})
-	case "escrowed":
-		return scenario.Those(map[string]bool{"seal": s.watch.SealsAhead(a.Time("at"))})
+	case "voted":
+		return scenario.Those(map[string]bool{"seal": s.watch.SealsAhead(a.Time("open"))})
 	case "search":
 		search := lead.Search{
 			Waited: a.Time("waited"), Quiet: a.Time("quiet"), RoundTrip: a.Time("trip"), Rounds: lead.RoundTimes{a.Time("round"), a.Time("round")},

@@ -24,7 +24,6 @@ func (a *asker) askVoter(ctx context.Context, r *Round, l lane) error {
 	c := a.collector
 	var need []uint64
 	opened := false
-	a.takeCastVote(ctx, r)
 	for range maxCalls {
 		wants, asked := a.wants(r), time.Now()
 		if l == cosigning && isClosed(r.superseded) { // the next round's vote may overtake this call

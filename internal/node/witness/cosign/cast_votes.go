@@ -2,7 +2,6 @@ package cosign
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -18,7 +17,6 @@ type CastVotes struct {
 }
 
 type castVote struct {
-	taken atomic.Bool
 	done  chan struct{}
 	asked time.Time
 	got   gate.Progress
@@ -42,19 +40,17 @@ func (c *Client) AskCastVotes(ctx context.Context, e *trust.Epoch, s *checkpoint
 	return votes
 }
 
-// takeCastVote waits, once, for any such call about r. It began earlier than one that is made now could.
-func (a *asker) takeCastVote(ctx context.Context, r *Round) {
-	for _, votes := range a.collector.options.Cast {
-		call := votes.calls[a.to.Name]
-		if votes.of != r.Signed.Checkpoint || call == nil || call.taken.Swap(true) {
-			continue
-		}
-		select {
-		case <-call.done:
-			if call.err == nil {
-				a.takeProgress(r, call.got, call.asked)
+// takeCastVotes adds the replies about r to it as they come. Its own calls go too, in case the votes were never cast.
+func (c *Collector) takeCastVotes(r *Round) {
+	for _, votes := range c.options.Cast {
+		for _, a := range c.all {
+			if call := votes.calls[a.to.Name]; call != nil && votes.of == r.Signed.Checkpoint {
+				go func() {
+					if <-call.done; call.err == nil {
+						a.takeProgress(r, call.got, call.asked)
+					}
+				}()
 			}
-		case <-ctx.Done():
 		}
 	}
 }

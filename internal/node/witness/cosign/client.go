@@ -36,9 +36,11 @@ const (
 	transferTimeout = time.Minute // for records, which can be megabytes
 	maxReply        = 32 << 10
 	smallBundle     = 256 << 10
-	// idlePerHost is how many calls a leader has open at a witness: one in each lane, and a
+	// usualCalls is how many calls a leader has open at a witness: one in each lane, and a
 	// new leader's question about the holds or a ping. A call that must connect costs the round a trip.
-	idlePerHost = int(lanes) + 1
+	usualCalls = int(lanes) + 1
+	// idlePerHost also allows for the [CastVotes] of two open rounds.
+	idlePerHost = usualCalls + 2
 )
 
 var errOversized = errors.New("its reply is over the limit")

@@ -69,6 +69,7 @@ type Collector struct {
 	options Options
 	open    context.Context // ends with Close
 	stop    context.CancelFunc
+	all     []*asker
 	askers  sync.WaitGroup
 	fenced  chan struct{}
 
@@ -109,6 +110,7 @@ func NewCollector(chain *trust.Chain, options Options) *Collector {
 	c.health.signers = make([]Signer, len(witnesses.Members)+len(mirrors.Members))
 	for i, to := range slices.Concat(witnesses.Members, mirrors.Members) {
 		a := c.newAsker(to, i, i >= len(witnesses.Members))
+		c.all = append(c.all, a)
 		c.health.signers[i] = Signer{Name: to.Name, Mirror: a.mirror}
 		for _, l := range a.lanes() {
 			c.askers.Go(func() { a.run(ctx, l) })
@@ -202,12 +204,16 @@ func (c *Collector) begin(s, escrow *checkpoint.Signed) *Round {
 	case refresh:
 	case last.Signed == nil && c.options.Before != nil && c.options.Before.Size < s.Size:
 		r.before.Store(newRound(c.options.Before, plan))
+		c.takeCastVotes(r.before.Load())
 	case last.Signed != nil && !last.delivered():
 		r.before.Store(last)
 	}
 	last.before.Store(nil) // or every round would stay in memory
 	c.round = r
 	close(last.superseded)
+	if !refresh {
+		c.takeCastVotes(r)
+	}
 	go c.timeVotes(r)
 	go c.hurry(r, cosigning, tally.Witnessed)
 	return r

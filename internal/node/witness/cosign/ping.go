@@ -12,7 +12,7 @@ import (
 // ErrOutOfReach means that too few cosigners answered a Ping.
 var ErrOutOfReach = errors.New("too few witnesses or mirrors answer")
 
-// suspectAfter is how long Reach waits on one connection before it also tries another. Further ones get half of that.
+// suspectAfter is how long Reach waits on one connection before it also tries another. Further ones get a quarter of that.
 const suspectAfter = 200 * time.Millisecond
 
 // Ping returns as soon as a quorum of witnesses and one of mirrors have said that they
@@ -22,9 +22,14 @@ func (c *Client) Ping(ctx context.Context, config *trust.Config) error {
 }
 
 // Warm opens as many connections to each witness as a round can use at once, or keeps them open. It does not wait.
-func (c *Client) Warm(ctx context.Context, witnesses trust.Group) {
+// With ahead, it also opens those for [Client.AskCastVotes].
+func (c *Client) Warm(ctx context.Context, witnesses trust.Group, ahead bool) {
+	calls := usualCalls
+	if ahead {
+		calls = idlePerHost
+	}
 	for _, to := range witnesses.Members {
-		for range idlePerHost {
+		for range calls {
 			go c.isWell(ctx, to) // the leader reports on those that fail
 		}
 	}
@@ -44,7 +49,7 @@ func (c *Client) Reach(ctx context.Context, config *trust.Config) error {
 			case well := <-answers:
 				return well
 			case <-time.After(wait):
-				wait = suspectAfter / 2
+				wait = suspectAfter / 4
 			}
 		}
 		return <-answers

@@ -61,8 +61,8 @@ func TestDeadConnectionsDoNotHideThatTheCosignersAreInReach(t *testing.T) {
 	}
 }
 
-func TestWarmConnectionsSufficeForAVoteACosignatureAndTheHolds(t *testing.T) {
-	const needed = 3
+func TestWarmConnectionsSufficeForANewLeadersFirstCalls(t *testing.T) {
+	const needed = 5
 	var arrived atomic.Int32
 	allOpen, open := context.WithTimeout(t.Context(), time.Minute)
 	defer open()
@@ -77,7 +77,7 @@ func TestWarmConnectionsSufficeForAVoteACosignatureAndTheHolds(t *testing.T) {
 	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{PutIdleConn: func(err error) { kept <- err }})
 	c := NewClient(nil)
 	defer c.Close()
-	c.Warm(ctx, trust.Group{Members: []trust.Cosigner{{URL: witness.URL}}})
+	c.Warm(ctx, trust.Group{Members: []trust.Cosigner{{URL: witness.URL}}}, true)
 	for count := range needed {
 		select {
 		case err := <-kept:
