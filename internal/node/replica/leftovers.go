@@ -20,9 +20,9 @@ import (
 const (
 	// firstTripPatience bounds the waits that only spare a new leader a trip. Where trips take longer, no update is quick.
 	firstTripPatience = 400 * time.Millisecond
-	// resendTime is how much later than a follower the client library finds a leader lost, and has sent its changes
-	// to another replica. Those have waited longest, so a leader with a head start does not seal without them.
-	resendTime = 375 * time.Millisecond
+	// The client library sends its changes to another replica within resendAfterSilence of a follower's worry, or within
+	// resendAfterElection if the old leader still answers it. Those have waited longest, so the first seal waits for them.
+	resendAfterSilence, resendAfterElection = 350 * time.Millisecond, 225 * time.Millisecond
 	// leftoversLast is longer than an election, and than the calls that are worth waiting for.
 	leftoversLast = 2 * time.Second
 )
@@ -94,7 +94,7 @@ func (l *leader) takeHeadStart(left *leftovers) (cast []*cosign.CastVotes, lates
 		return nil, nil
 	}
 	if left.cast != nil {
-		l.resentBy = left.asked.Add(resendTime)
+		l.resentBy = l.began.Add(max(resendAfterElection, resendAfterSilence-l.began.Sub(left.asked)))
 	}
 	return left.cast, left.latestHolds
 }
