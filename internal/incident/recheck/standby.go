@@ -23,6 +23,8 @@ const (
 	followEvery = 3 * time.Second
 	// lookEvery is how often the draft is read.
 	lookEvery = 250 * time.Millisecond
+	// shortTurn allows for settling a head over a distant link.
+	shortTurn = 15 * time.Second
 	// saveEvery bounds what a restart has to read again.
 	saveEvery = 10 * time.Minute
 )
@@ -40,6 +42,8 @@ type Standby struct {
 	saveDue time.Time
 	// isReady says that the Auditor's From lacks no entry.
 	isReady bool
+	// closing is set from a turn with news until the trustee has been told "ready".
+	closing *closingIn
 	// trouble is the last failure that was logged.
 	trouble string
 	// head is the last that was settled, or nil. Its sources stay open until closeHead is called.
@@ -81,6 +85,9 @@ func (s *Standby) Follow(ctx, waiting context.Context) error {
 
 // pause waits until the next turn is due, or the draft is another than the last turn's. It reports whether waiting goes on.
 func (s *Standby) pause(waiting context.Context, last ruling.Draft) bool {
+	if s.closing != nil && s.trouble == "" {
+		return waiting.Err() == nil
+	}
 	for range followEvery / lookEvery {
 		if now, _ := s.Draft(); now.Digest() != last.Digest() || !sleep.For(waiting, lookEvery) { // the turn reports a bad draft
 			break
@@ -91,7 +98,7 @@ func (s *Standby) pause(waiting context.Context, last ruling.Draft) bool {
 
 func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	s.putAwayBefore(draft)
-	a := *s.Auditor
+	began, a := time.Now(), *s.Auditor
 	isNews := !s.isReady || draft.Digest() != a.Draft.Digest()
 	if a.Draft = draft; !isNews || s.trouble != "" && a.From != nil {
 		a.Log = nil
@@ -128,27 +135,57 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 		s.Auditor.Log.Printf("%v", err)
 		return nil
 	}
-	if err != nil || r == s.Auditor.From {
+	if err != nil {
 		return err
+	}
+	if r == s.Auditor.From {
+		s.sayIfReady(r, time.Since(began))
+		return nil
 	}
 	s.Auditor.Chain, s.Auditor.Draft, s.Auditor.From = a.Chain, draft, r
 	if s.isReady = len(r.Holes) == 0; !s.isReady {
 		return fmt.Errorf("no source gave %s", findings.FirstFewSpans(r.Findings.Missing))
 	}
 	if isNews {
-		under := ""
-		if !draft.Digest().IsZero() {
-			under = ", under the ruling"
-		}
-		s.Auditor.Log.Printf("ready: %d entries%s; waiting for the record", r.Findings.Head.Size, under)
-		if base := r.Findings.Base; base != nil && under == "" {
-			s.Auditor.Log.Printf("that is from the base at entry %d: a ruling that reaches before it takes longer, so give it with --ruling before the fence", base.Size)
-		}
+		s.closing = new(closingIn)
+	}
+	s.sayIfReady(r, time.Since(began))
+	if isNews {
 		s.Wait()
 		s.saveDue = time.Time{}
 	}
 	s.saveIfDue(r)
 	return nil
+}
+
+// sayIfReady tells the trustee, once, that the fence may be signed. A turn ends at the head with which it began, and
+// whatever was logged during a long one would otherwise be downloaded while writes are stopped.
+func (s *Standby) sayIfReady(r *audit.Result, took time.Duration) {
+	if s.closing == nil || !s.isReady {
+		return
+	}
+	log, under := s.Auditor.Log, ""
+	if !s.closing.isCloseAfter(took) {
+		log.Printf("checked %d entries; catching up with those that were logged meanwhile", r.Findings.Head.Size)
+		return
+	}
+	if s.closing = nil; !s.Auditor.Draft.Digest().IsZero() {
+		under = ", under the ruling"
+	}
+	log.Printf("ready: %d entries%s; waiting for the record", r.Findings.Head.Size, under)
+	if base := r.Findings.Base; base != nil && under == "" {
+		log.Printf("that is from the base at entry %d: a ruling that reaches before it takes longer, so give it with --ruling before the fence", base.Size)
+	}
+}
+
+// closingIn follows the turns by which a check comes up to the end of a growing log.
+type closingIn struct{ lastTook time.Duration }
+
+// isCloseAfter reports whether a turn was short, or no shorter than the last, so that more would gain nothing.
+func (c *closingIn) isCloseAfter(took time.Duration) bool {
+	gains := c.lastTook == 0 || took < c.lastTook
+	c.lastTook = took
+	return took <= shortTurn || !gains
 }
 
 // holdHead keeps a head in place of the last.
