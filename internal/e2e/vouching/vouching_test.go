@@ -42,6 +42,7 @@ type reply struct {
 	Uploaded []trust.BaseID
 	Wanted   []trust.BaseID
 	Unsigned string
+	Wrong    []string
 	Alarm    *findings.Alarm
 	Disputes []sitting.Dispute
 }
