@@ -35,6 +35,18 @@ The first design counted "the pending fence" as proof. That was wrong as it stoo
 
 So a board that wants quick checks after the theft of one of its keys needs four signatures on a base, and after two, five.
 
+## What an attack on the real programs found
+
+No lie by two trustees, retired keys, the operator or the cosigners got a signature (`TestNoHonestTrusteeSignsOnAnybodyElsesWord`). Three faults showed:
+
+| Fault | Mend |
+|---|---|
+| Three keys vouched for a base with a false count. The recovery named it and left it out. Its checks still started there and passed, since no root of a record covers the count. They then vouched for a false head, under honest names. | A check vouches only if the record stands by its base: it lists it, or is of version 2 and comes with its vouches. |
+| A second check in that directory, with `--from-start`, offered the first one's false head again. | Such a replay takes over no base that was computed before. |
+| One trustee and one mirror showed 18,000 new vouches at each call. A check stored every one, and verified them at each step: 33 and 39 s in place of 0.2, while writes were stopped. A waiting one would have gathered them for ever. | It forgets a vouch that lacks a quorum. That check takes 3.5 s. |
+
+A check could instead refuse to start from a base that the record leaves out. But a drafter who had only missed the vouches would then cost every trustee the whole log, after the fence.
+
 ## Not done
 
 A base does not say from which base its signers started. So if a false base is found, the later ones that were computed from it must be found by the operator's replay too, or dropped with `--drop-base all`.

@@ -172,3 +172,8 @@ func (c *Chain) GoodVouches(vouches []*Vouch) []*Vouch {
 	}
 	return slices.SortedFunc(maps.Values(byBase), func(a, b *Vouch) int { return a.Base.Compare(b.Base) })
 }
+
+// ApprovedVouches returns those of [Chain.GoodVouches] that a quorum has signed.
+func (c *Chain) ApprovedVouches(vouches []*Vouch) []*Vouch {
+	return slices.DeleteFunc(c.GoodVouches(vouches), func(v *Vouch) bool { return len(v.Signatures) < c.Current().Config.TrusteeQuorum })
+}

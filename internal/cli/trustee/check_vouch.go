@@ -2,6 +2,7 @@ package trustee
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -37,7 +38,7 @@ func (f *checkFlags) vouchForHead(cmd *cobra.Command, newest *trust.Chain, r *au
 	}
 	if err := f.signHead(cmd, newest, r, record); err != nil && ctx.Err() == nil {
 		next := "A sitting in the new epoch makes up for it"
-		if dirIsKept {
+		if dirIsKept && !errors.Is(err, sitting.ErrLeftOut) {
 			next = "Once the epoch is open, run " + publishCommand(cmd, a.Dir) + ", or sit"
 		}
 		a.Log.Printf("the check stands, but the base at its head is not published: %v. %s", err, next)

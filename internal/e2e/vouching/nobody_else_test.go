@@ -165,7 +165,7 @@ func (p *plot) upkeepListsNoFalseBase() {
 	p.JSON(3, upkeep...)
 	for words, alter := range map[string]func(*trust.Record){
 		"it lists the base 01": func(r *trust.Record) {
-			r.Bases[0].Digest = trust.Hash{1}
+			r.Bases[0].Digest, r.Bases[0].Signers = trust.Hash{1}, []string{r.Config.Trustees[3].Name, r.Config.Trustees[4].Name}
 			r.Vouches = append(r.Vouches, signed(p.Founding.Vouch(p.Founding.Current().Record, r.Bases[0].BaseID), slices.Concat(p.retired[1:], p.otherKeys())))
 		},
 		"the trustees whom it names": func(r *trust.Record) { r.Bases[0].Signers[2] = r.Config.Trustees[4].Name },
@@ -211,9 +211,13 @@ func (p *plot) intrude() {
 		p.base = sat[len(sat)-1].BaseID
 	}
 	p.after = p.batch("192.0.2.128/25", forgedAfter)
-	dir := p.TempDir()
-	sat := p.run(findings.FoundStatus, "trustee", "vouch", "--dir", dir).Bases
-	p.head = p.copyBase(sitting.FolderIn(dir), sat[len(sat)-1].BaseID)
+	p.head = p.headOfForgedLog()
+}
+
+func (b *board) headOfForgedLog() copiedBase {
+	dir := b.TempDir()
+	sat := b.run(findings.FoundStatus, "trustee", "vouch", "--dir", dir).Bases
+	return b.copyBase(sitting.FolderIn(dir), sat[len(sat)-1].BaseID)
 }
 
 // offerFalseBases puts a liar in the last mirror's place. Each of its bases is at the log's end, so a trustee who believed any would start there.
@@ -309,4 +313,31 @@ func (p *plot) entryAt(index uint64) []byte {
 	a := site.Must(archive.Open(p.Disk, archive.Options{}))
 	defer func() { p.Check(a.Close()) }()
 	return site.Must(a.Log.Entry(index))
+}
+
+// A false count changes none of a record's roots, so the checks that start from it pass.
+func TestAFalseBaseThatARecoveryLeavesOutDoesNotLiveOnInItsHead(t *testing.T) {
+	b, folder, dir := newBoard(t), basestore.Folder(t.TempDir()), t.TempDir()
+	b.StopReplicas()
+	b.forge(forgedBefore)
+	lie := b.headOfForgedLog().lacking()[2].write(t.Context(), folder).ID()
+	vouch := signed(b.Founding.Vouch(b.Founding.Current().Record, lie), keysIn(b.Keys.Trustees[2:]...))
+	b.Check(folder.AddVouches(vouch))
+	b.run(0, "bases", "publish", string(folder))
+	b.forge(forgedAfter)
+	b.names(lie, findings.FoundStatus, "audit", "--trust", b.Trust, "--dir", b.AuditDir)
+	record, _ := b.draftRecovery()
+	vouchesAfter := func(record string, base uint64, flags ...string) string {
+		b.startsAt(b.run(0, append([]string{"trustee", "check", record, "--dir", dir}, flags...)...), base)
+		file, _ := os.ReadFile(filepath.Join(dir, sitting.ComputedFile))
+		return string(file)
+	}
+	if got := vouchesAfter(record, lie.Size); got != "" {
+		t.Errorf("from the base that the record leaves out, the check would sign:\n%s", got)
+	}
+	misled := vouchesAfter(b.redraft(record, func(r *trust.Record) { r.Vouches = []*trust.Vouch{vouch} }), lie.Size)
+	b.names(lie, findings.FoundStatus, "audit", "--trust", b.Trust, "--dir", dir) // It takes none of those checks' progress.
+	if own := vouchesAfter(record, 0, "--from-start"); misled == "" || own == "" || own == misled {
+		t.Errorf("if the draft stands by the false base, it would sign:\n%s\nand then with --from-start:\n%s", misled, own)
+	}
 }

@@ -43,8 +43,7 @@ const gatherPatience = 10 * time.Second
 
 // Gather adds the vouches that the mirrors have, except those in skip.
 func (p *Plan) Gather(ctx context.Context, chain *trust.Chain, skip []string, log *progress.Log) {
-	config := &chain.Current().Config
-	if len(config.Mirrors.Members) == 0 {
+	if len(chain.Current().Config.Mirrors.Members) == 0 {
 		return
 	}
 	asking, cancel := context.WithTimeout(ctx, gatherPatience)
@@ -53,9 +52,7 @@ func (p *Plan) Gather(ctx context.Context, chain *trust.Chain, skip []string, lo
 	if err != nil && ctx.Err() == nil {
 		log.Printf("if the trustees have vouched for bases in this epoch, the next record may lack them: %v", err)
 	}
-	p.Vouches = slices.DeleteFunc(chain.GoodVouches(slices.Concat(p.Vouches, offered)), func(v *trust.Vouch) bool {
-		return len(v.Signatures) < config.TrusteeQuorum
-	})
+	p.Vouches = chain.ApprovedVouches(slices.Concat(p.Vouches, offered))
 }
 
 func (p *Plan) vouched(chain *trust.Chain) (ids []trust.BaseID) {
@@ -103,15 +100,23 @@ func digestOfCosigners(c *trust.Config) trust.Hash {
 // version 2. The draft has its head, config, ruling and holes. unfit, unless nil, picks bases that must not be listed.
 func (p *Plan) Fill(chain *trust.Chain, r *trust.Record, head trust.Hashes, unfit func(trust.BaseID) bool) error {
 	r.V2, r.Edge, r.Vouches = true, nil, chain.GoodVouches(p.Vouches)
-	r.Bases = thin(slices.DeleteFunc(chain.BasesFor(r), func(b trust.SignedBase) bool {
-		return p.Drop.names(b.BaseID) || unfit != nil && unfit(b.BaseID)
-	}))
+	isRejected := func(b trust.BaseID) bool { return p.Drop.names(b) || unfit != nil && unfit(b) }
+	r.Bases = thin(slices.DeleteFunc(chain.BasesFor(r), func(b trust.SignedBase) bool { return isRejected(b.BaseID) }))
 	changesOver := p.HasReaders(&r.Config) && (p.NewestRecord || len(r.Bases) > 0)
 	if changesOver || chain.Current().Record.Version() >= 3 {
 		return r.SetEdge(head)
 	}
-	r.Bases = nil // the vouches stay, so that trustees see what is dropped
+	// The other vouches stay, so that trustees see which bases are lost only for want of version 3.
+	r.Bases, r.Vouches = nil, slices.DeleteFunc(r.Vouches, func(v *trust.Vouch) bool { return isRejected(v.Base) })
 	return nil
+}
+
+// StandsBy reports whether the drafter of a record accepts a base. It may have found any other to be false.
+func StandsBy(r *trust.Record, id trust.BaseID) bool {
+	if r.Version() < 3 {
+		return slices.ContainsFunc(r.Vouches, func(v *trust.Vouch) bool { return v.Base == id })
+	}
+	return slices.ContainsFunc(r.Bases, func(b trust.SignedBase) bool { return b.BaseID == id })
 }
 
 func thin(all []trust.SignedBase) (kept []trust.SignedBase) {

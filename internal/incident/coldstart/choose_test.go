@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/internal/store/basestore/basetest"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
@@ -141,5 +142,21 @@ func TestAFinderGoesByTheLongestChainThatItHasSeen(t *testing.T) {
 	got := []int{count(first, false), count(first, true), count(first, false), count(later, true), count(later.UpTo(1), true)}
 	if !slices.Equal(got, []int{0, 1, 1, 0, 0}) {
 		t.Errorf("unsure, sure, unsure again, after a record and cut short again, so many bases count: %v", got)
+	}
+}
+
+func TestAFinderKeepsNoVouchThatLacksAQuorum(t *testing.T) {
+	chain, dir, stick := tt.Found(t, tt.Escrowing(4, 3)), t.TempDir(), basestore.Folder(t.TempDir())
+	if err := stick.AddVouches(tt.Vouch(chain, 100, 0)...); err != nil {
+		t.Fatal(err)
+	}
+	f := Finder{Folders: []basestore.Folder{stick}}
+	f.Learn(chain, true)
+	f.Look(dir, provenlog.Sources{})
+	f.Add(slices.Concat(tt.Vouch(chain, 100, 1, 2), tt.Vouch(chain, 200, 3, 4), tt.Vouch(chain, 300, 4)))
+	f.Keep()
+	stored, err := f.own.Vouches()
+	if known := f.Word().Vouches; err != nil || len(known) != 1 || known[0].Base.Size != 100 || len(stored) != 3 {
+		t.Errorf("it knows of %d bases, and stored %d signatures: %v", len(known), len(stored), err)
 	}
 }

@@ -27,6 +27,8 @@ type Finder struct {
 	Folders []basestore.Folder
 
 	word Word
+	// inFolders are the vouches that Look found, which others' signatures may yet bring to a quorum.
+	inFolders []*trust.Vouch
 	// own is the folder that keeps what is fetched, and others are all the rest.
 	own     basestore.Folder
 	others  []basestore.Folder
@@ -62,19 +64,22 @@ func (f *Finder) Look(dir string, sources provenlog.Sources) {
 			f.others = append(f.others, basestore.Folder(filepath.Join(location, workdir.BasesDir)))
 		}
 	}
+	f.inFolders = nil
 	for _, folder := range f.folders() {
 		vouches, _ := folder.Vouches() // A damaged file only costs time.
-		f.Add(vouches)
+		f.inFolders = append(f.inFolders, vouches...)
 	}
+	f.Add(nil)
 }
 
 func (f *Finder) folders() []basestore.Folder {
 	return slices.DeleteFunc(append([]basestore.Folder{f.own}, f.others...), func(folder basestore.Folder) bool { return folder == "" })
 }
 
-// Add takes more vouches, from anywhere.
+// Add takes more vouches, from anywhere. It forgets those that lack a quorum: one trustee
+// and one mirror can bring thousands of new ones each time, to be checked again and stored.
 func (f *Finder) Add(vouches []*trust.Vouch) {
-	f.word.Vouches = f.word.Chain.GoodVouches(slices.Concat(f.word.Vouches, vouches))
+	f.word.Vouches = f.word.Chain.ApprovedVouches(slices.Concat(f.word.Vouches, f.inFolders, vouches))
 	f.knowsAny.Store(len(f.word.Vouched(rules.Ruling{})) > 0)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
@@ -70,6 +71,9 @@ func Decide(ctx context.Context, a *audit.Auditor, record *trust.Record) (*Decis
 	}
 	if wrongIndex != "" {
 		d.FalseRoots = append(d.FalseRoots, wrongIndex)
+	}
+	if base := r.Findings.Base; base != nil && len(d.FalseRoots) > 0 && !baselist.StandsBy(record, base.BaseID) {
+		d.Faults.Warnings = append(d.Faults.Warnings, "the record leaves out the base from which this check started, so it may be that base which is false: check again with --from-start")
 	}
 	if r := ruling.RefuseVoidedCopies(record.Ruling, r.Replay); r != nil {
 		d.Faults.Wrong = append(d.Faults.Wrong, r.Reason)

@@ -25,16 +25,18 @@ func compareBases(ctx context.Context, chain *trust.Chain, head *stitch.Tree, so
 	for _, mirror := range chain.Current().Config.Mirrors.Members {
 		sources.SkipMirrors = append(slices.Clip(sources.SkipMirrors), mirror.Name)
 	}
-	finder := basecheck.NewFinder(chain, "", sources)
+	var shown []*trust.Vouch
 	for _, location := range sources.Locations {
 		if archive.IsURL(location) {
 			const patience = 5 * time.Second
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			vouches, _ := basestore.Remote{URL: location}.Vouches(ctx) // A replica has none.
 			cancel()
-			finder.Add(vouches)
+			shown = append(shown, vouches...)
 		}
 	}
+	finder := basecheck.NewFinder(chain, "", sources)
+	finder.Add(shown)
 	return &basecheck.Check{Chain: chain, Head: head, End: math.MaxUint64, Finder: finder, Log: log}
 }
 

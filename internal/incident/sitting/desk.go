@@ -45,6 +45,9 @@ type desk struct {
 func openDesk(a *audit.Auditor, opening *trust.Record) (*desk, error) {
 	d := &desk{chain: a.Chain, opening: opening, path: filepath.Join(a.Dir, ComputedFile), folder: FolderIn(a.Dir), log: a.Log, computed: map[uint64]*trust.Vouch{}}
 	earlier, _ := durable.Load(d.path, trust.ParseVouches) // If it is damaged, the bases are computed again.
+	if a.Bases == nil {
+		earlier = nil // They may rest on a base, and this replay is to believe none.
+	}
 	for _, v := range earlier {
 		// A digest with a flipped bit names no description, so it is never signed.
 		if _, err := d.folder.Base(v.Base); err == nil && v.Digest() == d.chain.Vouch(opening, v.Base).Digest() {

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/node/cosigners"
@@ -39,9 +40,6 @@ func Sit(ctx context.Context, a *audit.Auditor, known []*trust.Vouch) (*Sitting,
 	d, err := openDesk(a, a.Chain.Current().Record)
 	if err != nil {
 		return nil, err
-	}
-	if a.Bases == nil { // What was computed before may rest on a base.
-		clear(d.computed)
 	}
 	d.makeRoom(known, sizesToHold(sizes, basekeep.OldUpTo(ctx, a.Client, a.Chain, sizes)))
 	a.Passes, a.Taker = slices.DeleteFunc(slices.Clone(sizes), d.isDone), d
@@ -86,12 +84,19 @@ func refusalOf(r *audit.Result) error {
 	return nil
 }
 
+// ErrLeftOut is the error of a check that may sign a record, but not vouch for its head.
+var ErrLeftOut = errors.New("the record leaves out the base from which this check started, so that may be false")
+
 // AtRecovery returns the unsigned vouch for the head of a record that a trustee's check r has found right, or nil
 // if that head is the very base which the check started from. The vouch counts only if this record opens its epoch.
 func AtRecovery(ctx context.Context, a *audit.Auditor, r *audit.Result, record *trust.Record) (*trust.Vouch, error) {
 	size := record.Head.Size
 	if size <= r.Findings.BaseSize() {
 		return nil, nil
+	}
+	// The record's roots say nothing of a count, or of most of a carry. So what is false in those would live on under honest names.
+	if base := r.Findings.Base; base != nil && !baselist.StandsBy(record, base.BaseID) {
+		return nil, ErrLeftOut
 	}
 	d, err := openDesk(a, record)
 	if err != nil {
