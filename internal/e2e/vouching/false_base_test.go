@@ -48,8 +48,14 @@ func (b *board) names(lie trust.BaseID, status int, args ...string) {
 
 func TestABaseThatThreeTrusteesFalselySignedIsNamedAndGoesIntoNoRecord(t *testing.T) {
 	b, before := newBoard(t), t.TempDir()
-	honest := b.newestIs(b.sitInTurn(), 0, 1, 2)
+	size := b.sit(0, 0).Size
+	b.sit(0, 1)
 	b.grow()
+	// These pass the base before it is vouched, and so have to go back for it.
+	b.JSON(0, "audit", "--trust", b.Trust, "--dir", before)
+	b.JSON(0, "audit", "--trust", b.Trust, "--dir", b.AuditDir)
+	b.sit(0, 2)
+	honest := b.newestIs(size, 0, 1, 2)
 	var audited struct{ Bases findings.Bases }
 	b.Check(json.Unmarshal(b.JSON(0, "audit", "--trust", b.Trust, "--dir", before).All, &audited))
 	if got := audited.Bases; got.True == 0 || got.Uncompared > 0 {
