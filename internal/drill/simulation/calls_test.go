@@ -94,7 +94,7 @@ func (w *world) askStock(name string, r *round) {
 	}
 }
 
-// feed sends a mirror a round's entries, and a note of its votes, which may be nil.
+// feed sends a mirror a round's entries, and a note of its votes, which may be nil. The log key names it as the rival of any other.
 func (w *world) feed(m *cosigner, r *round, votes *checkpoint.Signed) {
 	approval := w.check(m, r, r.note)
 	if approval == nil {

@@ -28,6 +28,9 @@ func (w *world) lead() *round {
 		Mirrors:   tally.Group{Members: len(config.Mirrors.Members), Quorum: config.Mirrors.Quorum},
 	})
 	w.checkVotesAwaitACopy(r, *t)
+	for _, liar := range w.lyingMirrors {
+		w.fed(t, liar)
+	}
 	for range 5 { // Each pass takes at least one of the steps, or waits for the stock witnesses.
 		for _, c := range w.some(w.cosigners(), len(w.cosigners())) {
 			w.ask(c, r, t)
@@ -84,9 +87,14 @@ func (w *world) ask(c *cosigner, r *round, t *tally.Tally) {
 	case slices.Contains(w.mirrors, c):
 		if !t.Cosigned(c.Name) {
 			w.feed(c, r, t.Votes())
-			t.Fed(c.Name)
+		}
+		if c.log.contains(r.history) {
+			w.fed(t, c.Name)
 		}
 	case wants.Vote:
+		// Now all replicas may lose their disks.
+		stored := slices.ContainsFunc(w.mirrors, func(m *cosigner) bool { return m.log.contains(r.history) })
+		w.require(stored, uncopied, "%v is asked to vote for %v, which no honest mirror has", c, r)
 		w.advance(c, r.epoch, t.EscrowedNote(), r)
 	case wants.Cosignature:
 		w.advance(c, r.epoch, t.EscrowedNote(), nil)

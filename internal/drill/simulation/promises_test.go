@@ -17,6 +17,7 @@ const (
 	shrunk      = "a quarantine shrank"
 	ahead       = "a mirror went beyond its proof"
 	stranded    = "a cosigner was stranded"
+	uncopied    = "a voted round has no copy"
 	stopped     = "recovery was stopped"
 )
 

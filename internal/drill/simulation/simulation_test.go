@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/node/mirror/proof"
+	"meridian.example/cadastre/internal/node/witness/cosign/tally"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -32,6 +33,7 @@ type rules struct {
 	apply      func(*gate.Gate, gate.AdvanceRequest) (gate.Outcome, error)
 	checkVotes func(*trust.Epoch, *checkpoint.Signed) error
 	toCosign   func(notes *proof.Notes, last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) proof.Need
+	fed        func(t *tally.Tally, mirror string)
 	isSaved    func(*round) bool
 	findHead   func(head.Evidence, *stitch.Pool, stitch.Effort) (*head.Head, error)
 	cuts       func(head.Evidence, *stitch.Pool) []head.Cut
@@ -45,6 +47,7 @@ var product = rules{
 	toCosign: func(notes *proof.Notes, last, next checkpoint.Tree, _ func(checkpoint.Tree) bool) proof.Need {
 		return notes.ToCosign(last, next)
 	},
+	fed:      (*tally.Tally).Fed,
 	isSaved:  (*round).isSaved,
 	findHead: head.Find,
 	cuts:     head.Cuts,
@@ -143,6 +146,9 @@ func TestTheSimulationFindsAFaultyRule(t *testing.T) {
 		{"a mirror waits for the witnesses' cosignatures", stranded, 0, func(r *rules) { r.toCosign = alsoTheOldRule }},
 		{"a mirror counts no votes", ahead, 0, func(r *rules) {
 			r.checkVotes = func(*trust.Epoch, *checkpoint.Signed) error { return nil }
+		}},
+		{"one mirror's word is a copy", uncopied, 0, func(r *rules) {
+			r.fed = func(t *tally.Tally, mirror string) { t.Fed(mirror); t.Fed("another") }
 		}},
 		{"an answer without an escrowed note is dropped", stopped, 11, func(r *rules) { r.findHead = dropBareAnswers }},
 		{"the newest note is marked as the cut", dropped, 135, func(r *rules) { r.cuts = markTheShortest }},
