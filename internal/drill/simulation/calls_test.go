@@ -103,12 +103,6 @@ func (w *world) feed(m *cosigner, r *round, votes *checkpoint.Signed) {
 	if votes != nil && r.epoch.Escrows() && w.checkVotes(r.epoch.Epoch, votes) == nil {
 		m.notes.Vote(r.tree)
 	}
-	if !m.keepsPledge(r) {
-		return
-	}
-	if r.overrides {
-		m.notes.Vote(r.tree)
-	}
 	last := m.gate.Last
 	if !m.log.contains(r.history) {
 		if at := uint64(m.log.shared(r.history)); at < m.log.tree.Size && (at < m.staying() || r.epoch.Escrows() && m.notes.ToReplace(last, r.tree, true) != proof.Nothing) {

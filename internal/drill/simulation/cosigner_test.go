@@ -26,8 +26,6 @@ type disk struct {
 	// A mirror's log may go beyond what it cosigned. It keeps two notes.
 	log       *history
 	keptNotes []proof.Note
-	// pledged is the round that all of a mirror's later cosignatures must contain, or nil.
-	pledged *round
 }
 
 func newCosigner(member trust.Cosigner, chain *trust.Chain) *cosigner {

@@ -59,8 +59,6 @@ type round struct {
 	*history
 	epoch *epoch
 	note  *checkpoint.Signed
-	// overrides says that enough mirrors have pledged themselves to the round.
-	overrides bool
 	// The lines are by their signers' names. cosigned are the witnesses', and mirrored the mirrors'.
 	votes, cosigned, mirrored map[string]checkpoint.Signature
 }
@@ -88,7 +86,7 @@ func (r *round) isVoted() bool {
 			voters++
 		}
 	}
-	return voters >= r.epoch.quorum() || r.overrides
+	return voters >= r.epoch.quorum()
 }
 
 func (r *round) isEscrowed() bool  { return len(r.mirrored) >= r.epoch.Config.Mirrors.Quorum }

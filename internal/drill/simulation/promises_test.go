@@ -24,13 +24,9 @@ const (
 // checkRounds holds every epoch to the promises, the closed ones too.
 func (w *world) checkRounds() {
 	for _, e := range w.epochs {
-		binds := (*round).isVoted
-		if w.pledges > 0 { // votes can then be overridden
-			binds = (*round).isEscrowed
-		}
-		longest := e.longest(binds)
+		longest := e.longest((*round).isVoted)
 		for _, r := range e.rounds {
-			w.require(!binds(r) || longest.contains(r.history), forked, "in epoch %d, %v and %v", e.Number, r, longest)
+			w.require(!r.isVoted() || longest.contains(r.history), forked, "in epoch %d, %v and %v", e.Number, r, longest)
 			if e.head != nil && w.isSaved(r) && r.tree.Size > e.atRisk {
 				w.require(e.head.contains(r.history), dropped, "epoch %d ended at %v, which lacks %v", e.Number, e.head, r)
 			}

@@ -34,8 +34,6 @@ type rules struct {
 	checkVotes func(*trust.Epoch, *checkpoint.Signed) error
 	toCosign   func(notes *proof.Notes, last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) proof.Need
 	fed        func(t *tally.Tally, mirror string)
-	// pledges is how many mirrors' pledges stand in for a round's votes, or 0.
-	pledges    int
 	isSaved    func(*round) bool
 	findHead   func(head.Evidence, *stitch.Pool, stitch.Effort) (*head.Head, error)
 	cuts       func(head.Evidence, *stitch.Pool) []head.Cut
