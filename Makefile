@@ -16,7 +16,7 @@ SOURCE  := README.md CHANGELOG.md KNOWN-ISSUES.md LICENSE Makefile go.mod go.sum
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
 
-.PHONY: build install demo test test-all test-faults test-slow test-portable test-race test-interop test-known enough-files dist \
+.PHONY: build install demo test test-all test-faults test-slow test-portable test-race test-interop enough-files dist \
 	lint lint-plain lint-simd lint-interop lint-recorder
 
 build:
@@ -38,8 +38,6 @@ E2E      = $(filter-out ./internal/e2e/formats ./internal/e2e/manual,$(filter ./
 # The fault tests limit how long a cluster may stall, and bring their own load. They run alone,
 # so that the other packages cannot starve them.
 FAULTS  := ./internal/drill/faults
-# These show open bugs of speed and memory, so they run alone too.
-KNOWN   := ./internal/e2e/known
 # Of the drill, which only tests the product, the quick tier has the demo and the reference model.
 DRILL    = $(filter-out ./internal/drill/demo ./internal/drill/model,$(filter ./internal/drill/%,$(PACKAGES)))
 QUICK    = $(filter-out $(SLOW) $(E2E) $(DRILL),$(PACKAGES))
@@ -63,10 +61,6 @@ test-all: enough-files
 	@$(MAKE) --no-print-directory test-faults
 	@$(MAKE) --no-print-directory test-slow
 	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) test-race test-portable test-interop
-	@$(MAKE) --no-print-directory test-known
-
-test-known: enough-files
-	$(GO) $(TEST) $(KNOWN)
 
 test-faults: enough-files
 	$(GO) $(TEST) $(FAULTS)
@@ -74,7 +68,7 @@ test-faults: enough-files
 # All but the fault tests and those of open bugs, at full size.
 test-slow: enough-files
 	@GOGC=400 $(GO) $(COMPILE) ./...
-	@$(GO) $(TEST) $(LONGEST) $(filter-out $(LONGEST) $(FAULTS) $(KNOWN),$(PACKAGES))
+	@$(GO) $(TEST) $(LONGEST) $(filter-out $(LONGEST) $(FAULTS),$(PACKAGES))
 
 # Tests hold both ends of every link, and Go raises the soft limit on files by itself.
 enough-files:

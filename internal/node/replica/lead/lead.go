@@ -37,8 +37,8 @@ const (
 )
 
 // RoundInterval is how often a round starts under steady load. An update waits half of it on average, and
-// each round costs every busy client a check and a write to its disk. See journal/round.md.
-const RoundInterval = 200 * time.Millisecond
+// each round costs every busy client a check and a write to its disk. See journal/round.md and journal/copy-first.md.
+const RoundInterval = 180 * time.Millisecond
 
 // A Watch follows one leader's waits for the cosigners. It is for one goroutine.
 type Watch struct {
