@@ -58,6 +58,10 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Simulating the rules of evidence](simulation.md)
 - [Review against the threat model](review.md)
 - [Reading the code against its standards](standards.md)
+- [What a base holds](bases.md)
+- [The third version of the record](record-v3.md)
+- [Sittings, and how a base reaches the mirrors](sittings.md)
+- [What a vouch is, and when it counts](vouches.md)
 
 ## Audit and recovery
 
@@ -76,6 +80,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [One decision for each entry of a ruling](one-decision-for-each-entry.md)
 - [Attacking the five steps, and the end of the old ways](attack-recovery-0.15.md)
 - [An attack on rulings, cuts, lapsed sales and notices before 0.15.0](attack-rulings-0.15.md)
+- [The trustee's cold check](cold-check.md)
 
 ## Recovery's speed
 
@@ -114,6 +119,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Attack on the memory limit and the Raft log's reserve, before 0.15.0](attack-memory-0.15.md)
 - [Keeping a replay within its memory](memory-limit.md)
 - [What 0.15.0 removed, and what it costs](cost-of-0.15.md)
+- [Where the time goes in the board's incident](where-the-time-goes.md)
 
 ## Replication and serving
 
@@ -170,6 +176,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Four doubts before 0.15.0](attack-second-0.15.md)
 - [Where the age of a dump is kept](the-age-of-a-dump.md)
 - [A second reading before 0.15.0](second-reading-0.15.md)
+- [The waits outside a recovery: `import`, `reconcile` and `notices`](other-waits.md)
 
 ## Drills
 

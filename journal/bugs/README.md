@@ -442,6 +442,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [history-set-shown-as-broken-during-a-replace](history-set-shown-as-broken-during-a-replace.md) | `as-set show` called a sound set broken while it was being replaced |
 | [history-site-loss-passes-two-seconds](history-site-loss-passes-two-seconds.md) | Edits took over 2 s when the leader's site was lost (still open) |
 | [hold-is-dated-early](hold-is-dated-early.md) | A leader could confirm a hold that was already over |
+| [holder-locks-itself-out-of-its-routes](holder-locks-itself-out-of-its-routes.md) | A holder could lock itself out of its routes |
 | [holes-are-agreed-to-by-size](holes-are-agreed-to-by-size.md) | Agreeing to lose a copy that ends in a hole loses any other of its size |
 | [honest-sales-hide-a-false-seal](honest-sales-hide-a-false-seal.md) | About 580 honest sales use up the allowance of the check of seals, so a later false seal goes unreported |
 | [hung-disk-holds-the-log-and-the-lead](hung-disk-holds-the-log-and-the-lead.md) | A leader whose log file was on its hung disk never handed over |
@@ -531,6 +532,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [last-waiting-route-keeps-a-withdrawn-origin](last-waiting-route-keeps-a-withdrawn-origin.md) | A withdrawn origin stayed authorised behind another origin's successor |
 | [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
 | [late-hold-ends-a-route](late-hold-ends-a-route.md) | A hold that began during a run cost unsold numbers their route |
+| [late-refusal-keeps-a-call-asking](late-refusal-keeps-a-call-asking.md) | A late refusal kept a call asking until its timeout |
 | [late-signature-says-nothing-was-fenced](late-signature-says-nothing-was-fenced.md) | After one more signature on a sent order, `upkeep` could say that nothing was fenced |
 | [late-votes-stop-writes](late-votes-stop-writes.md) | Votes that took over a second tripled a round, and stopped writes |
 | [later-erasure-past-a-million-documents](later-erasure-past-a-million-documents.md) | Past a million absent documents, an audit counted an erased one as missing |
@@ -1229,6 +1231,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [unchecked-seal-accuses-the-innocent](unchecked-seal-accuses-the-innocent.md) | If the check of seals stops under a draft, a member misled by a false seal is called a proven forger |
 | [unfenced-mirror-fails-every-check](unfenced-mirror-fails-every-check.md) | A mirror that ignores the fence makes every record fail `trustee check` |
 | [unknown-change-refused-after-a-restart](unknown-change-refused-after-a-restart.md) | The Go client called a saved change refused, after a restart or beside another call |
+| [unknown-operation-is-called-stale](unknown-operation-is-called-stale.md) | `watch` called an operation that the rules lack stale |
 | [unopened-upkeep-lets-a-liar-drop-a-sale](unopened-upkeep-lets-a-liar-drop-a-sale.md) | After an upkeep that never opened, one lying mirror got a saved sale given up |
 | [unread-checkpoint-taken-for-none](unread-checkpoint-taken-for-none.md) | A copy whose checkpoint or version could not be read counted as read |
 | [unread-honest-mirror-is-tainted](unread-honest-mirror-is-tainted.md) | An honest mirror that is only unread has a `tainted` range |
@@ -1276,6 +1279,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [voided-edit-kills-every-later-audit](voided-edit-kills-every-later-audit.md) | After a recovery, voided changes ran every audit and the monitor out of memory |
 | [vrp-lacks-a-trust-anchor](vrp-lacks-a-trust-anchor.md) | `vrp.json` had no `ta` |
 | [waiting-requests-deepen-an-outage](waiting-requests-deepen-an-outage.md) | Waiting requests deepened an outage, and ended as unknown |
+| [waiting-trustee-keeps-every-turn](waiting-trustee-keeps-every-turn.md) | A waiting trustee kept every turn in memory |
 | [wal-blanking-on-btrfs-loses-a-saved-change](wal-blanking-on-btrfs-loses-a-saved-change.md) | Blanking a Raft log in place lost a saved change |
 | [wal-catch-up-drops-the-last-copy-of-a-document](wal-catch-up-drops-the-last-copy-of-a-document.md) | A replica that caught up dropped the last copy of a saved document |
 | [wal-repeated-replacement-is-refused](wal-repeated-replacement-is-refused.md) | A replacement that had taken effect was refused with "no replica has key" |
