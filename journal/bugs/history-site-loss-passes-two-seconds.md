@@ -1,4 +1,4 @@
-# Edits took over 2 s when the leader's site was lost (still open)
+# Edits took over 2 s when the leader's site was lost
 
 **Found by** a model acting as tester of the record of requests.
 
@@ -19,3 +19,6 @@ Not tried: sealing a new leader's first round as soon as the inherited one has i
 By count, with trips of 270 ms and an election of 300, the worst edit takes six trips and the election: 1.92 s. One that misses the new leader's first seal takes two more. Sealing at the votes would spare new edits a trip, but the inherited round would then be saved only with the next, two trips later, unless both could be at the mirrors at once. With two replicas down, an edit takes up to seven trips, or 1.89 s.
 
 No further fix was tried for 0.14.0. `TestARoundTakesThreeTripsOrFourIfItWaitsForACopy` now holds each round to its count, on a simulated clock, with seeded distances, hung cosigners and new leaders. It has the real collector and witnesses, but no election and no real mirror.
+
+**Fixed in 0.16.0** for witnesses 250 ms and mirrors 100 ms away, by [a head start for the new leader](../copy-first.md#the-head-start). The tests are `TestANewLeadersFirstTripRunsDuringItsElection` and
+`TestARoundThatBeginsAtTheLastOnesVotesDelaysNeither`, which count trips. With mirrors 250 ms away too, the floor is now 1.85 s before any work, so 2 s will still be passed there.
