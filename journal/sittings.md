@@ -38,6 +38,8 @@ Zstandard's best level takes a state from 169 to 145 bytes a record, for 25 s of
 
 ## A recovery's head
 
+At first every check vouched. A registry on which nobody had sat then got a base, and so a next record of version 3, which its members' older programs refuse. Now a check vouches only if a base is vouched already, or the record is of version 3.
+
 Its vouch names a record that has not opened. A check that waited for the opening would hang every script that runs three checks and then `recover`. So mirrors also hold two vouches for the next epoch from each present trustee, and take the pieces once a quorum has signed.
 A script may pass the signature on only when the check exits, which would put five minutes of upload inside the write stop. So a base of over six pieces waits for the opening: 10 s with `--yes`, and an hour for a person. After that it is left to the monitor, or `bases publish`.
 

@@ -151,8 +151,7 @@ type delivery struct {
 }
 
 // deliver uploads those from some folders. It returns the mirrors' vouches too.
-func deliver(cmd *cobra.Command, mirrors publishing.Mirrors, dir string, folders ...basestore.Folder) (d delivery, _ []*trust.Vouch, _ error) {
-	log := progress.New(cmd.ErrOrStderr())
+func deliver(cmd *cobra.Command, log *progress.Log, mirrors publishing.Mirrors, dir string, folders ...basestore.Folder) (d delivery, _ []*trust.Vouch, _ error) {
 	needs, err := mirrors.Needs(cmd.Context())
 	if err == nil {
 		d.Uploaded, d.Wanted, err = mirrors.Meet(cmd.Context(), needs, log, folders...)
@@ -231,7 +230,7 @@ func publishBases(cmd *cobra.Command, paths []string, dir string) error {
 	if err := mirrors.Send(cmd.Context(), vouches); err != nil {
 		return err
 	}
-	sent, _, unfinished := deliver(cmd, mirrors, dir, folders...)
+	sent, _, unfinished := deliver(cmd, log, mirrors, dir, folders...)
 	rows, unlisted := listBases(cmd, mirrors)
 	result := struct {
 		Bases []listedBase `json:"bases"`

@@ -78,7 +78,7 @@ that a quorum of trustees vouched for and the ruling does not reach, or else fro
 Writes are stopped while trustees check, so start it early, with --wait. It then audits the log,
 follows it, and checks RECORD as soon as that file appears. In a --dir that has audited, it reads only new entries.
 
-With --key it goes on to sign a record that is right, and afterwards vouches for the base at its head.
+With --key it goes on to sign a record that is right, and then vouches for its head if sittings have left a base.
 The exit status is 4 for one that is wrong.`,
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/publishing"
 	"meridian.example/cadastre/internal/incident/sitting"
+	"meridian.example/cadastre/internal/node/mirror/basekeep"
 	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/trust"
 )
@@ -33,7 +34,7 @@ func (f *checkFlags) vouchForHead(cmd *cobra.Command, newest *trust.Chain, r *au
 	if newest.Epoch(record.Epoch-1) == nil { // It learned of that epoch only with the record.
 		newest = a.Chain
 	}
-	if newest.Current().Number > record.Epoch || f.signing.key == "" && !dirIsKept {
+	if newest.Current().Number > record.Epoch || f.signing.key == "" && !dirIsKept || !f.hasBases(ctx, newest, record) {
 		return
 	}
 	if err := f.signHead(cmd, newest, r, record); err != nil && ctx.Err() == nil {
@@ -43,6 +44,20 @@ func (f *checkFlags) vouchForHead(cmd *cobra.Command, newest *trust.Chain, r *au
 		}
 		a.Log.Printf("the check stands, but the base at its head is not published: %v. %s", err, next)
 	}
+}
+
+// hasBases reports whether the trustees have taken up bases. The first vouched base makes the next record
+// one of version 3, which earlier releases cannot read, so only sittings may bring that about.
+func (f *checkFlags) hasBases(ctx context.Context, newest *trust.Chain, record *trust.Record) bool {
+	a := &f.auditor
+	if record.Version() >= 3 || a.Bases.KnowsAny() {
+		return true
+	}
+	// A check from its own progress, or from entry 0, has not asked.
+	ctx, cancel := context.WithTimeout(ctx, scriptWaits)
+	defer cancel()
+	vouches, _ := publishing.Mirrors{Chain: newest, Skip: a.Sources.SkipMirrors}.Vouches(ctx) // Those that answered will do.
+	return len(basekeep.Vouched(newest, vouches)) > 0
 }
 
 func (f *checkFlags) signHead(cmd *cobra.Command, newest *trust.Chain, r *audit.Result, record *trust.Record) error {

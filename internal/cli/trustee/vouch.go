@@ -185,7 +185,7 @@ func (f *vouchFlags) run(cmd *cobra.Command) error {
 			return errors.Join(result.found(), fmt.Errorf("the vouches are signed and not published: %w. Once they answer, run %s. If a new epoch has opened, sit again", err, publishCommand(cmd, a.Dir)))
 		}
 		var theirs []*trust.Vouch
-		result.delivery, theirs, unfinished = deliver(cmd, f.mirrors(), a.Dir, sitting.FolderIn(a.Dir))
+		result.delivery, theirs, unfinished = deliver(cmd, a.Log, f.mirrors(), a.Dir, sitting.FolderIn(a.Dir))
 		known = append(known, theirs...)
 	}
 	result.Bases = standingOf(a.Chain, s.Vouches, known)

@@ -261,6 +261,23 @@ func (b *board) draftRecovery() (record string, open func()) {
 	}
 }
 
+func TestWithNoVouchedBaseARecoveryMakesNone(t *testing.T) {
+	b, dir := newBoard(t), t.TempDir()
+	b.sit(0, 0)
+	b.StopReplicas()
+	record, open := b.draftRecovery()
+	for _, key := range b.Keys.Trustees[:3] {
+		b.run(0, "trustee", "check", record, "--key", key, "--yes", "--dir", dir)
+	}
+	open()
+	if _, err := os.Stat(filepath.Join(dir, sitting.ComputedFile)); err == nil {
+		t.Error("a check has computed a base")
+	}
+	if listed := b.run(0, "bases").Bases; len(listed) > 0 {
+		t.Errorf("the bases are %+v", listed)
+	}
+}
+
 func TestTheLastCheckSendsALargeBaseOnlyOnceTheEpochIsOpen(t *testing.T) {
 	t.Parallel()
 	manifest := filepath.Join(t.TempDir(), "manifest")
@@ -268,6 +285,8 @@ func TestTheLastCheckSendsALargeBaseOnlyOnceTheEpochIsOpen(t *testing.T) {
 		t.Fatal(err)
 	}
 	b := &board{Site: site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 4, Quorum: 3, Imports: []string{manifest}})}
+	b.sitInTurn()
+	b.grow()
 	b.StopReplicas()
 	record, open := b.draftRecovery()
 	for _, key := range b.Keys.Trustees[:2] {
