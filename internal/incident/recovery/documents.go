@@ -127,7 +127,7 @@ func (d *documentsLeft) seekDocuments(ctx context.Context, f *findings.Findings)
 	}
 	d.log.Printf("checking the remaining documents")
 	if result.Documents.IsHeavy() {
-		yieldToReplicas(ctx, d.opened.record.Config.Replicas)
+		d.nodes.letStart(ctx)
 	}
 	if err := d.checkDocuments(ctx, result, in); err != nil {
 		return nil, err

@@ -66,7 +66,7 @@ func (c *ownCopy) rehash(ctx context.Context) error {
 	}
 	c.log.Printf("hashing %s again", own)
 	if len(skipped.Chunks) > lightRehash {
-		yieldToReplicas(ctx, c.opened.record.Config.Replicas)
+		c.nodes.letStart(ctx)
 	}
 	reachable, err := c.pinInReach(ctx)
 	if err != nil {

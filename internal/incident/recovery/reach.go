@@ -20,6 +20,16 @@ type newNodes struct {
 	delivers bool
 	// dismissed are the dropped mirrors that have taken the record. No other gives the new nodes a document.
 	dismissed []trust.Cosigner
+	// haveStarted says that the replicas have had their time for that.
+	haveStarted bool
+}
+
+// letStart yields to the replicas, unless an earlier check has.
+func (n *newNodes) letStart(ctx context.Context) {
+	if !n.haveStarted {
+		yieldToReplicas(ctx, n.opened.record.Config.Replicas)
+	}
+	n.haveStarted = true
 }
 
 // chain ends with the new epoch, and has the addresses at which its nodes are called.
