@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -54,5 +56,36 @@ func TestImportsRunOneWay(t *testing.T) {
 		if from < len(layers)-1 && slices.Contains(words, "testing") {
 			t.Errorf("%s imports testing, so it belongs in the top layer", words[0])
 		}
+	}
+}
+
+// Go compiles a generic type's methods again in each package that can reach it through an imported type's fields and methods.
+// For the replay's B-trees that was a quarter of the time that the tests took to compile: see journal/compile-time.md.
+func TestOnlyTheirUsersCompileBTrees(t *testing.T) {
+	users := strings.Fields("internal/base/spans internal/cli/node internal/incident/coldstart internal/incident/ruling internal/registry/feeds internal/registry/routes/inforce internal/replay")
+	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-export", "-f", "{{.ImportPath}} {{.Export}}", ".").Output()
+	if err != nil {
+		t.Fatalf("listing the packages: %v", err)
+	}
+	found := 0
+	for line := range strings.Lines(string(out)) {
+		path, file, _ := strings.Cut(strings.TrimSpace(line), " ")
+		name, isOurs := strings.CutPrefix(path, module)
+		if !isOurs {
+			continue
+		}
+		compiled, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !bytes.Contains(compiled, []byte("btree.(*BTreeG[")) {
+			continue
+		}
+		if found++; !slices.ContainsFunc(users, func(user string) bool { return strings.HasPrefix(name, user) }) {
+			t.Errorf("%s compiles B-trees: some type that it imports leads to one, through fields or the signatures of methods", name)
+		}
+	}
+	if found == 0 {
+		t.Error("no package seems to compile a B-tree, so the compiler now names them otherwise")
 	}
 }

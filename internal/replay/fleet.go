@@ -49,8 +49,8 @@ type Scans any
 type keptScans struct {
 	plan  *stage.Plan
 	scans Scans
-	// upper is that of the result, for the replay that reuses them.
-	upper *loadedUpper
+	// upper is the result's *loadedUpper, for the replay that reuses them. Named here, its B-trees would be compiled again by every importer.
+	upper any
 }
 
 // A loadedUpper is tables with the upper layers of a state, and the effects that lead to those.
@@ -114,7 +114,8 @@ func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 	task := Task{Plan: plan, KeepScans: keepScans, Final: stage.NewFinal(r.newStorage())}
 	var loaded *loadedUpper
 	if kept := r.takeScans(base); kept != nil {
-		plan.Seed, plan.Shards, task.Scans, loaded = kept.plan.Seed, kept.plan.Shards, kept.scans, kept.upper
+		plan.Seed, plan.Shards, task.Scans = kept.plan.Seed, kept.plan.Shards, kept.scans
+		loaded, _ = kept.upper.(*loadedUpper)
 	}
 	p, err := r.startFleet(ctx, base, task, r.sealsOnTheWay(base), loaded)
 	if err != nil {

@@ -144,7 +144,7 @@ func (r *run) makeBasesIf(from *Result, wanted func(size uint64) bool) error {
 	m.writing.Go(func() {
 		for i := 0; i < len(sizes) && m.err == nil; i++ {
 			if from, m.err = aside.tailTo(m.ctx, from, sizes[i]); m.err == nil {
-				m.err = m.write(m.ctx, aside, from)
+				m.err = aside.writeBase(m.ctx, m, from)
 			}
 			if m.IfPassed && errors.Is(m.err, ErrGap) {
 				m.err = nil
@@ -262,8 +262,8 @@ func (r *run) startFor(size uint64, records bases.Records) (longest *Result) {
 	return longest
 }
 
-// write makes a base of a result, and hands it over.
-func (m *baseMaker) write(ctx context.Context, r *run, result *Result) error {
+// writeBase makes a base of a result, and hands it over.
+func (r *run) writeBase(ctx context.Context, m *baseMaker, result *Result) error {
 	size := result.Size
 	if !slices.Equal(result.Gaps, lostBefore(m.Records, size)) {
 		return fmt.Errorf("making the base of %d entries: %w", size, ErrGap)

@@ -40,19 +40,18 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 			unwanted = append(unwanted, r.name)
 		}
 	}
-	var touched spans.Map[struct{}]
+	var touched []number.Range
 	for _, step := range w.steps {
-		for _, r := range step.reach {
-			touched.Set(r, struct{}{})
-		}
+		touched = append(touched, step.reach...)
 	}
+	touched = number.Union(touched...)
 	wasPlanned := func(op entry.Op) bool {
 		_, err := w.try(op)
 		return err == nil
 	}
 	var pending []entry.Op
 	for i, item := range d.records {
-		if unchanged[i] && !touched.Exceeds(item.Name.Range, 0) {
+		if unchanged[i] && len(spans.Overlapping(touched, item.Name.Range)) == 0 {
 			continue
 		}
 		if op := w.change(item); op != nil {
