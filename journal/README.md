@@ -193,3 +193,4 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [What a recovery was asked for, and what was shown](intent.md)
 - [Dates from snapshots](dating.md)
 - [The checks of the promises for 0.15.0](promise-checks-0.15.md)
+- [Why the tests took so long to compile](compile-time.md)
