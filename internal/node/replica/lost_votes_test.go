@@ -140,7 +140,9 @@ func (g *registry) loseAllDisks(allowed func(cosigner string, r *http.Request) b
 	g.intercept.Store(new(func(name string, r *http.Request) bool { return !g.sealed(0, 1, 2) || allowed(name, r) }))
 	wg.Go(func() {
 		for change := g.fresh(); !g.sealed(0, 1, 2) && sleep.For(ctx, time.Millisecond); {
-			g.at(0).Submit(ctx, []server.Submission{change})
+			if r := g.at(0); r.View() != nil {
+				r.Submit(ctx, []server.Submission{change})
+			}
 		}
 	})
 	g.eventually("the round has gone as far as it can", func() bool { return g.sealed(0, 1, 2) && reached() })
