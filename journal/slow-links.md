@@ -27,7 +27,7 @@ These are 200,000 records, 40 witnesses and five waiting replicas, with the trus
 | One replica at 4 Mbit/s | 13.9, 15.1, 13.7 s | 3.5, 3.4, 3.2 s | 150 to 165; 3.4 to 3.8 |
 | The operator at 10 Mbit/s | 222, 222, 221 s | 2.4, 2.8, 2.5 s | 275; 1.8 |
 
-Five of the six shaped runs of 0.14.0 left a replica undelivered, and no new run did. The fence comes later on the narrow link: after 26 s, against 9 to 12.
+Five of the six shaped runs of 0.14.0 exited with status 6, and every new run with 0. The fence comes later on the narrow link: after 26 s, against 9 to 12.
 
 The stop no longer grows with the state or the tail, but it is not quite flat:
 
