@@ -26,7 +26,7 @@ as long as the lost round to release anyone, so a leader with no quorum would ha
 
 Copies leave a hole of their own. A mirror now often holds a round with no votes, and it used to keep that until a rival had votes, so the first round after a loss would go without a copy.
 A leader that has had its quorum now names the rival in `/rewind`. A stolen log key can do so too, but only to entries that the mirror has not cosigned. An escrowed note has an honest signer, who keeps its entries,
-so no head needs them. The simulation's adversary now always names its rival.
+so no head needs them. The simulation's adversary now always names its rival, and 20,000 further schedules and 150 with 40 witnesses broke no promise.
 
 ## The floor
 
@@ -80,5 +80,7 @@ a refusal waits for the cut-off replica's answer, and an edit that a later one o
 Among near cosigners the copy took 17 ms of each round, on a busy machine. The last round's note, with its two syncs, now goes after the entries. At the peak, the quietest runs then gave a p50 and p99 of
 150 and 257 ms for 0.15.0, and 158 and 285 for 85fdc045. To pay for that, rounds start every 180 ms and not 200, which makes a ninth more seals and shortens a cached answer's life by a tenth.
 On 8 busy cores, with 2,000 updates a second and no lookups, 0.15.0 then gave 254 / 428, 224 / 358 and 226 / 778 ms, and 7352e00d in turn gave 231 / 346, 222 / 358 and 218 / 322.
+
+The peak itself was not timed again at 180 ms.
 
 For old disks, the mirrors of a drill's cluster were frozen under load, all five replicas were killed and put back a few seconds, and the mirrors woken. An update was saved 1.4, 1.7 and 1.5 s after the start. 0.15.0 saved none.
