@@ -120,6 +120,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Keeping a replay within its memory](memory-limit.md)
 - [What 0.15.0 removed, and what it costs](cost-of-0.15.md)
 - [Where the time goes in the board's incident](where-the-time-goes.md)
+- [Keeping slow links out of the write stop](slow-links.md)
 
 ## Replication and serving
 
@@ -136,6 +137,8 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Leads on nodes, followed in making 0.15.0](leads-nodes-0.15.md)
 - [Erasing from the Raft log of a full disk](raft-reserve.md)
 - [An attack on the nodes' changes of 0.15.0](attack-nodes-0.15.md)
+- [Asking whether the sources still hold the own copy](asking-about-the-own-copy.md)
+- [A copy before the votes, and a head start for the next leader](copy-first.md)
 
 ## Members, readers and data
 

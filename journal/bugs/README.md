@@ -10,6 +10,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [a-starved-node-fails-the-test-of-faulty-ones](a-starved-node-fails-the-test-of-faulty-ones.md) | The test of faulty nodes failed on a starved machine |
 | [absent-extent-gets-a-give-up](absent-extent-gets-a-give-up.md) | A proxy's 404 for one path got a saved round offered for giving up |
 | [adoption-hides-what-fell-of-pages](adoption-hides-what-fell-of-pages.md) | After an adoption of version 7, a recovery did not know which set had which page |
+| [all-old-disks-in-mid-round-stop-writes](all-old-disks-in-mid-round-stop-writes.md) | Writes stopped until an upkeep when every replica came back on an old disk in mid-round |
 | [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
 | [anew-earlier-dispute-silently-spares-a-disowned-sale](anew-earlier-dispute-silently-spares-a-disowned-sale.md) | A dispute that dated a theft back left a sale standing, with no caution |
 | [anew-receipt-hides-the-backups-cut](anew-receipt-hides-the-backups-cut.md) | A later receipt hides the cut at a backup's end |
@@ -367,6 +368,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [export-writes-an-irregular-change](export-writes-an-irregular-change.md) | An export wrote an irregular change with no word |
 | [failed-flush-hides-a-saved-change](failed-flush-hides-a-saved-change.md) | A failed fsync of a receipt hid that the change was saved |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
+| [failed-search-is-repeated-after-the-fence](failed-search-is-repeated-after-the-fence.md) | A failed search of the copies was made again after the fence |
 | [fallen-order-restores-sets-unlisted](fallen-order-restores-sets-unlisted.md) | Sets that came back when an order fell were in no list |
 | [false-claim-hidden-by-a-sale](false-claim-hidden-by-a-sale.md) | A sale or a new fact hid a false claim from every later audit |
 | [feeding-mirrors-outlasts-recover](feeding-mirrors-outlasts-recover.md) | Feeding a flood to empty mirrors took several runs of `recover` |
@@ -627,6 +629,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [moved-key-leads-to-a-departed-holder](moved-key-leads-to-a-departed-holder.md) | An organisation's key led to a holder that had lost it |
 | [moved-organisation-swaps-holders](moved-organisation-swaps-holders.md) | An organisation that moved to another id spoilt both ids |
 | [narrow-link-times-out-honest-mirrors](narrow-link-times-out-honest-mirrors.md) | On a narrow link, honest mirrors were timed out and read twice |
+| [narrow-uplink-drops-healthy-replicas](narrow-uplink-drops-healthy-replicas.md) | On a narrow link, `recover --deliver` took healthy replicas for stalled |
 | [needless-cut-gives-up-an-unsaved-round](needless-cut-gives-up-an-unsaved-round.md) | A cut at the head that the answers settle said that saved entries may be lost |
 | [newcomer-reads-a-departed-holders-documents](newcomer-reads-a-departed-holders-documents.md) | A newcomer with a departed holder's id became that holder, and read its documents |
 | [nginx-example-shuns-servers-that-are-back](nginx-example-shuns-servers-that-are-back.md) | The manual's nginx answered 502 while its servers were up |
@@ -954,6 +957,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [restore-drops-older-verdicts](restore-drops-older-verdicts.md) | A restore left the verdicts of earlier recoveries in the backup |
 | [restore-signs-a-forged-field](restore-signs-a-forged-field.md) | A sync signed a thief's field, which then survived the recovery |
 | [restore-stuck-around-a-nested-record](restore-stuck-around-a-nested-record.md) | A sync could not restore unlike parts around another record |
+| [resumed-recover-sends-the-whole-state](resumed-recover-sends-the-whole-state.md) | A `recover` that was resumed after the record sent the whole state again |
 | [returned-mirror-leaves-the-draft](returned-mirror-leaves-the-draft.md) | A draft that dropped a saved sale was signed though its mirror was back |
 | [reused-numeric-id-leads-to-a-departed-holder](reused-numeric-id-leads-to-a-departed-holder.md) | A reused numeric id led to a departed holder, or to no holder |
 | [review-list-and-upkeep-documents](review-list-and-upkeep-documents.md) | The review list drops older actions, and an upkeep keeps no documents |
