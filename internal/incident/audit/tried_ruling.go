@@ -29,7 +29,7 @@ func verdictDigest(d ruling.Draft) entry.Hash {
 
 // IsLeftOutOf reports whether a ruling was tried, and d is not that ruling.
 func (t TriedRuling) IsLeftOutOf(d ruling.Draft) bool {
-	return !t.Digest.IsZero() && t.Digest != verdictDigest(d)
+	return !t.Digest.IsZero() && t.Digest != verdictDigest(d) && t.Digest != d.Digest() // the last, if progress stands in
 }
 
 // NoteTriedRuling records that d is the last ruling that was given in dir.
