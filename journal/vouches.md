@@ -37,18 +37,21 @@ So a board that wants quick checks after the theft of one of its keys needs four
 
 ## What an attack on the real programs found
 
-No lie by two trustees, retired keys, the operator or the cosigners got a signature (`TestNoHonestTrusteeSignsOnAnybodyElsesWord`). Three faults showed:
+No lie by two trustees, retired keys, the operator or the cosigners got a signature (`TestNoHonestTrusteeSignsOnAnybodyElsesWord`). Four faults showed:
 
 | Fault | Mend |
 |---|---|
 | Three keys vouched for a base with a false count. The recovery named it and left it out. Its checks still started there and passed, since no root of a record covers the count. They then vouched for a false head, under honest names. | A check vouches only if the record stands by its base: it lists it, or is of version 2 and comes with its vouches. |
 | A second check in that directory, with `--from-start`, offered the first one's false head again. | Such a replay takes over no base that was computed before. |
 | One trustee and one mirror showed 18,000 new vouches at each call. A check stored every one, and verified them at each step: 33 and 39 s in place of 0.2, while writes were stopped. A waiting one would have gathered them for ever. | It forgets a vouch that lacks a quorum. That check takes 3.5 s. |
+| `verify --log` failed for a true certificate if one source showed a false vouch of its epoch, which retired keys can make. | Such vouches are left out once any source shows a later record. |
 
 A check could instead refuse to start from a base that the record leaves out. But a drafter who had only missed the vouches would then cost every trustee the whole log, after the fence.
 
 ## Not done
 
 A base does not say from which base its signers started. So if a false base is found, the later ones that were computed from it must be found by the operator's replay too, or dropped with `--drop-base all`.
+
+A check compares no base that its record lists, even with `--from-start`: each would add to the write stop. `verify --log` compares none that a later record than its certificate's has taken over. An audit names both.
 
 No single trustee can withdraw a vouch. Only a record drops a base. A withdrawal would be a statement that a hostile mirror can hide, so it could promise nothing.

@@ -86,4 +86,15 @@ func TestABaseThatThreeTrusteesFalselySignedIsNamedAndGoesIntoNoRecord(t *testin
 	chain := site.Must(b.Founding.Extend(record))
 	b.names(b.vouchFalsely(chain, later, func(base *bases.Base) { base.StateRoot[0]++ }), 1, verify...)
 	b.names(b.vouchFalsely(chain, honest, func(base *bases.Base) { base.CountRoot[0]++ }), 1, verify...)
+
+	// Once that epoch is over, whoever has its trustees' keys could sign such lies. They no longer count against the certificate.
+	withLies := t.TempDir()
+	b.StopReplicas()
+	b.Check(b.Stop(b.Mirrors[0]))
+	b.Check(os.CopyFS(withLies, os.DirFS(b.Mirrors[0].Dir)))
+	b.Check(b.Start(t.Context(), b.Mirrors[0]))
+	b.Check(b.Wait(t.Context(), b.Mirrors[0]))
+	b.NewAttempt("second")
+	b.Recover(0)
+	b.JSON(0, append(verify, "--log", withLies, "--log", b.Seed())...)
 }

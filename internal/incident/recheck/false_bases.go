@@ -10,32 +10,38 @@ import (
 
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/basecheck"
+	"meridian.example/cadastre/internal/incident/coldstart"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/certificates"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
-// compareBases returns the check of those that a certificate's record lists, and those that the sources show to be vouched in its epoch.
+// compareBases returns the check of those that a certificate's record lists, and those that the sources show to be vouched in its epoch, unless any shows that to be over.
 func compareBases(ctx context.Context, chain *trust.Chain, head *stitch.Tree, sources provenlog.Sources, log *progress.Log) *basecheck.Check {
 	// Only the copies that were named are read.
 	for _, mirror := range chain.Current().Config.Mirrors.Members {
 		sources.SkipMirrors = append(slices.Clip(sources.SkipMirrors), mirror.Name)
 	}
 	var shown []*trust.Vouch
+	longest := sources.Extend(chain)
 	for _, location := range sources.Locations {
 		if archive.IsURL(location) {
 			const patience = 5 * time.Second
-			ctx, cancel := context.WithTimeout(ctx, patience)
-			vouches, _ := basestore.Remote{URL: location}.Vouches(ctx) // A replica has none.
+			asking, cancel := context.WithTimeout(ctx, patience)
+			vouches, _ := basestore.Remote{URL: location}.Vouches(asking) // A replica has none.
+			shown, longest = append(shown, vouches...), certificates.Follow(asking, longest, location)
 			cancel()
-			shown = append(shown, vouches...)
 		}
 	}
-	finder := basecheck.NewFinder(chain, "", sources)
+	// Retired keys must not be able to make a true certificate fail.
+	finder := new(coldstart.Finder)
+	finder.Learn(chain, longest.Current().Number == chain.Current().Number)
+	finder.Look("", sources)
 	finder.Add(shown)
 	return &basecheck.Check{Chain: chain, Head: head, End: math.MaxUint64, Finder: finder, Log: log}
 }
