@@ -53,7 +53,7 @@ const (
 	Undated Irregularity = 18
 	// EndsUnseen is a set change of which EndsUnseenList is true. Its signers may have meant it, so the trustees decide on each.
 	EndsUnseen Irregularity = 19
-	// TakesCustody is an order that gives a custodian a holder which is not in its custody (custody_orders.go).
+	// TakesCustody is an order that gives a custodian a holder which is not in its custody (custody.go).
 	TakesCustody Irregularity = 20
 )
 

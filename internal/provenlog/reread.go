@@ -2,6 +2,7 @@ package provenlog
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 
@@ -162,4 +163,15 @@ func gapsOf(holes merkle.Holes) (gaps replay.Gaps) {
 		gaps = append(gaps, replay.Gap(s))
 	}
 	return gaps
+}
+
+// ErrSourceChanged ends an audit that read some entries twice, and got them only once.
+var ErrSourceChanged = errors.New("a source changed while the log was replayed: run again")
+
+// MissingOrUnread names the unread sources in the error of a second reading that could not get an entry.
+func (c *Copies) MissingOrUnread(err error) error {
+	if _, missing := errors.AsType[*MissingEntry](err); missing {
+		return c.OrUnread(err)
+	}
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"os"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/codec"
@@ -157,4 +158,21 @@ func LoadLedger(in *bufio.Reader, scratch string) (*Ledger, error) {
 		l.Add(&line.Verdict)
 	}
 	return l, l.Err()
+}
+
+// Lines is the part of a Ledger that answers questions. It has no root.
+type Lines interface {
+	Lines(place int) iter.Seq[*Line]
+	Between(place, end int) iter.Seq[*Line]
+	LineFinder() func(index uint64) *Line
+}
+
+// OpenLines reads in place what Ledger.Save wrote at an offset in file. That spares
+// LoadLedger's copy and its hashing.
+func OpenLines(file *os.File, offset int64) (Lines, error) {
+	lines, err := spill.Open(file, offset)
+	if err != nil {
+		return nil, err
+	}
+	return &Ledger{lines: lines}, nil
 }

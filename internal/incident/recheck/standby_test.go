@@ -7,7 +7,7 @@ import (
 )
 
 func TestACheckIsReadyOnlyOnceItsTurnsAreShortOrStopShrinking(t *testing.T) {
-	for name, seconds := range map[string][]time.Duration{
+	for name, seconds := range map[string][]int{
 		"a small log":                     {2},
 		"a long download, then its wake":  {2400, 45, 6},
 		"a machine whose every turn lags": {2400, 60, 30, 31},
@@ -18,6 +18,6 @@ func TestACheckIsReadyOnlyOnceItsTurnsAreShortOrStopShrinking(t *testing.T) {
 	}
 }
 
-func closeAfterSeconds(c *closingIn) func(time.Duration) bool {
-	return func(seconds time.Duration) bool { return c.isCloseAfter(seconds * time.Second) }
+func closeAfterSeconds(c *closingIn) func(int) bool {
+	return func(seconds int) bool { return c.isCloseAfter(time.Duration(seconds) * time.Second) }
 }

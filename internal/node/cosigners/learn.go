@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/store/archive/certificates"
 	"meridian.example/cadastre/trust"
 )
 
@@ -82,6 +84,25 @@ func longest(chain *trust.Chain, replies map[string]*trust.Chain) *trust.Chain {
 	for _, other := range replies {
 		if other.Current().Number > chain.Current().Number {
 			chain = other
+		}
+	}
+	return chain
+}
+
+// elsewhereWait is all the time that other nodes get. An intruder may run them.
+const elsewhereWait = 10 * time.Second
+
+// learnElsewhere extends a chain from the first of the nodes at some URLs that has a later record.
+// An epoch's cosigners may all have been replaced, and be gone or never have been told.
+func learnElsewhere(ctx context.Context, chain *trust.Chain, urls []string) *trust.Chain {
+	ctx, cancel := context.WithTimeout(ctx, elsewhereWait)
+	defer cancel()
+	follow := func(ctx context.Context, url string) (*trust.Chain, error) {
+		return certificates.Follow(ctx, chain, url), nil
+	}
+	for answer := range fetch.AtOnce(ctx, urls, follow) {
+		if answer.Value != chain {
+			return answer.Value
 		}
 	}
 	return chain

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"meridian.example/cadastre/checkpoint"
@@ -109,4 +110,15 @@ func Read(dir string) (*Tail, error) {
 		return nil, fmt.Errorf("%s is not the tail of an upkeep", path)
 	}
 	return t, nil
+}
+
+// New returns the tail that has these entries from index first on.
+func New(first uint64, entries [][]byte) *Tail {
+	return &Tail{Version: version, First: first, Entries: entries}
+}
+
+// Exists reports whether a directory has a tail.
+func Exists(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, file))
+	return err == nil
 }
