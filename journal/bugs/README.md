@@ -849,6 +849,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [recover-exits-0-with-a-replica-undelivered](recover-exits-0-with-a-replica-undelivered.md) | `recover` exited 0 though a replica had no seed |
 | [recover-fences-before-it-tries-the-ruling](recover-fences-before-it-tries-the-ruling.md) | `recover` stopped writes, and only then refused its ruling |
 | [recover-prints-replicas-at-superseded-addresses](recover-prints-replicas-at-superseded-addresses.md) | `recover` started replicas at an address that an upkeep had replaced |
+| [recover-refuses-the-tried-irregular-ruling](recover-refuses-the-tried-irregular-ruling.md) | A recovery refused the very ruling that had been tried |
 | [recover-remakes-registrar-key-before-copies-are-read](recover-remakes-registrar-key-before-copies-are-read.md) | A registrar's key that left while the trustees signed was made anew |
 | [recovery-adopted-list-can-be-made-up](recovery-adopted-list-can-be-made-up.md) | A ruling could adopt any list of verdicts |
 | [recovery-advice-drops-the-ruling](recovery-advice-drops-the-ruling.md) | The way on from a wrong root led to a recovery without its ruling |

@@ -284,7 +284,7 @@ func TestBadRequestsGetQuickRefusals(t *testing.T) {
 		{"POST", "/add-checkpoint", strings.Repeat("x", 128<<10+1), 413, "limit"},
 		{"POST", "/fence", "", 400, "no fence order"},
 		{"POST", "/fence", string(chain.Current().Fence("").Marshal()), 403, "not approved"},
-		{"POST", "/epochs", "cadastre record v3", 400, "version"},
+		{"POST", "/epochs", "cadastre record v4", 400, "version"},
 		{"GET", "/retained?low=-1", "", 400, "low"},
 		{"GET", "/status?nonce=1", "", 400, "nonce"},
 		{"GET", "/00/checkpoint", "", 404, "origin"},
