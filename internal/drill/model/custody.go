@@ -55,3 +55,23 @@ func hexKey(text string) (Key, bool) {
 	}
 	return Key(b), true
 }
+
+// takesCustody reports whether the order a gives the custodian a holder which signs for itself, or any holder to a former custodian.
+func (s *State) takesCustody(a Act) bool {
+	custodians, given := s.custodians(), a.Seats
+	if a.addsContact() {
+		given = []Seat{a.Seat()}
+	}
+	signsForItself := func(holder Hash) bool {
+		for seat, c := range s.Contacts {
+			if seat.Holder == holder && c.Live && !slices.Contains(custodians, seat.Key) {
+				return true
+			}
+		}
+		_, hasMark := custodyMark(s.Holders[holder].Fields["custody"].Value)
+		return !hasMark
+	}
+	return Count(given, func(seat Seat) bool {
+		return slices.Contains(custodians, seat.Key) && (seat.Key != custodians[0] || signsForItself(seat.Holder))
+	}) > 0
+}

@@ -13,6 +13,12 @@ type Epoch struct {
 	// Pool is nil for upkeep.
 	Pool   *Setup
 	Ruling Ruling
+	// Lost is what a recovery gives up. Those entries are holes from its own quarantine on, even if the log has them.
+	Lost []Stretch
+}
+
+func givenUp(epochs []Epoch, index uint64) bool {
+	return Count(epochs, func(e Epoch) bool { return Count(e.Lost, func(s Stretch) bool { return s.takes(index) }) > 0 }) > 0
 }
 
 func recoveries(epochs []Epoch) []Epoch {

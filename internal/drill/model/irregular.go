@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// A Stretch is a ruling's void-irregular.
+// A Stretch is a ruling's void-irregular, or a hole.
 type Stretch struct {
 	First, End uint64
 	Except     []uint64
@@ -30,7 +30,10 @@ func (s *State) Trial(a Act) (*State, Outcome) {
 }
 
 // irregularity returns the kind of an irregular change, or "" for a regular one.
-func (s *State) irregularity(a Act) string {
+func (s *State) irregularity(a Act) string { return s.firstKind(a, true) }
+
+// firstKind passes over part-of-name, unless that counts.
+func (s *State) firstKind(a Act, partCounts bool) string {
 	after, o := s.Trial(a)
 	named := s.Atoms.In(a.Numbers)
 	effective := slices.DeleteFunc(slices.Clone(named), func(atom Range) bool {
@@ -70,11 +73,11 @@ func (s *State) irregularity(a Act) string {
 		return "breaks-custody"
 	case a.Op == AddEvidence && Count(effective, overfull) > 0:
 		return "too-much-evidence"
-	case start && a.Numbers != a.Name.Range:
+	case start && partCounts && a.Numbers != a.Name.Range:
 		return "part-of-name"
 	case start && s.neighbours(a.Name, a.At) >= 32:
 		return "crowded"
-	case start && len(effective) < len(named):
+	case start && partCounts && len(effective) < len(named):
 		return "part-of-name"
 	case (a.Op == Enrol || a.Op == SetFields) && outgrows(s.Holders[holder].size(), after.Holders[holder].size()),
 		limited && outgrows(s.largest(a.Name, named), after.largest(a.Name, named)):
@@ -92,14 +95,20 @@ func (s *State) irregularity(a Act) string {
 }
 
 func (s *State) taken(handle string, by Hash) bool {
+	organisation := Digest("cadastre/imported-holder/v1", []byte("organisation "+strings.ToUpper(handle)))
+	_, imported := s.Holders[organisation]
+	return s.namesakes(handle, by) != nil || s.Version >= 5 && imported && organisation != by
+}
+
+// namesakes returns the other holders that have a handle.
+func (s *State) namesakes(handle string, by Hash) (others []Hash) {
 	upper := strings.ToUpper(handle)
-	organisation := Digest("cadastre/imported-holder/v1", []byte("organisation "+upper))
 	for id, h := range s.Holders {
-		if id != by && (strings.ToUpper(h.Fields["handle"].Value) == upper || s.Version >= 5 && id == organisation) {
-			return true
+		if has := strings.ToUpper(h.Fields["handle"].Value); id != by && has == upper {
+			others = append(others, id)
 		}
 	}
-	return false
+	return others
 }
 
 func (s *State) contacts(holder Hash) (n int) {

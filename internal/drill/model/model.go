@@ -1,4 +1,4 @@
-// Package model is a second implementation of docs/entries.md, docs/rules.md
+// Package model is a second implementation of docs/entries.md, docs/rules.md, docs/bases-format.md
 // and the root in docs/state.md, written to be checked by eye against those pages. It is slow,
 // keeps everything in plain maps, and imports nothing from the product. Package
 // modeltest compares the two on random histories.

@@ -56,6 +56,7 @@ type Setup struct {
 // A Change has room for every operation's arguments.
 type Change struct {
 	ID, context Hash
+	body        []byte
 	Op          byte
 	Stamp       Stamp
 
@@ -90,7 +91,8 @@ func ParseChange(b []byte) *Change {
 	r.oneOf(1)
 	c.Op, c.context, c.Stamp = r.take(1)[0], r.hash(), Stamp{r.uint(), r.uint()}
 	c.readOperation(r)
-	c.ID = Digest("cadastre/change/v1", b[:len(b)-len(r.b)])
+	c.body = b[:len(b)-len(r.b)]
+	c.ID = Digest("cadastre/change/v1", c.body)
 	for range r.count(0, 64) {
 		c.Signatures = append(c.Signatures, signature{r.key(), r.take(64)})
 	}

@@ -52,21 +52,35 @@ func Read(entries map[uint64][]byte) *Log {
 // a draft ruling that opens none. The latest recovery's quarantine is recomputed
 // unless it is given as certified.
 func (l *Log) Replay(size uint64, epochs []Epoch, draft Ruling, certified Quarantine) (*State, Quarantine) {
-	earlier := certified
-	for i, e := range epochs {
-		if i > 0 && e.Pool != nil && certified == nil {
-			_, earlier = l.pass(e.Index, epochs[:i+1], Ruling{Irregular: e.Ruling.Irregular}, earlier)
+	if certified == nil {
+		certified = l.certified(size, epochs)
+	}
+	s, q := l.pass(size, epochs, draft, certified, nil)
+	for _, e := range epochs {
+		if e.Index == size {
+			s.Open(e)
 		}
 	}
-	return l.pass(size, epochs, draft, earlier)
+	return s, q
+}
+
+// certified returns the latest recovery's verdicts on the first size entries.
+func (l *Log) certified(size uint64, epochs []Epoch) (q Quarantine) {
+	for i, e := range epochs {
+		if i > 0 && e.Pool != nil {
+			_, q = l.pass(min(size, e.Index), epochs[:i+1], Ruling{Irregular: e.Ruling.Irregular}, q, nil)
+		}
+	}
+	return q
 }
 
 // pass takes a void-irregular only from draft, since that of an epoch acts
-// only in the replay that makes its own quarantine.
-func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine) (*State, Quarantine) {
+// only in the replay that makes its own quarantine. It opens no epoch whose head is size.
+// If see is not nil, it is shown each change and the state just before it.
+func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine, see func(*State, Act)) (*State, Quarantine) {
 	s, all, unopened := NewState(l.atoms), newViews(epochs), epochs
-	reach := func(index uint64) {
-		for ; len(unopened) > 0 && unopened[0].Index <= index; unopened = unopened[1:] {
+	openBefore := func(end uint64) {
+		for ; len(unopened) > 0 && unopened[0].Index < end; unopened = unopened[1:] {
 			s.Open(unopened[0])
 		}
 	}
@@ -76,8 +90,8 @@ func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine
 		if p.Index >= size {
 			break
 		}
-		reach(p.Index)
-		if p.bytes == nil {
+		openBefore(p.Index + 1)
+		if p.bytes == nil || givenUp(epochs, p.Index) {
 			if v := earlier.Find(p.Index); v != nil {
 				q = append(q, *v)
 			}
@@ -105,12 +119,15 @@ func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine
 				s.Irregular[p.Index] = kind
 			}
 		}
+		if see != nil {
+			see(s, a)
+		}
 		if v := s.step(all, a, old); v != nil {
 			q = append(q, *v)
 		}
 		s.prune(p.Index)
 	}
-	reach(size)
+	openBefore(size)
 	return s, q
 }
 

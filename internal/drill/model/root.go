@@ -14,6 +14,11 @@ import (
 
 // Root is the state root.
 func (s *State) Root() Hash {
+	t := s.trie()
+	return t.hash(slices.Sorted(maps.Keys(t)))
+}
+
+func (s *State) trie() trie {
 	t := trie{}
 	meta := encode(s.Version, s.Context, s.NextImport, s.Threshold, len(s.Trustees))
 	for _, k := range s.Trustees {
@@ -30,7 +35,7 @@ func (s *State) Root() Hash {
 	s.putHolders(t)
 	s.putBuckets(t)
 	s.putSets(t)
-	return t.hash(slices.Sorted(maps.Keys(t)))
+	return t
 }
 
 // encode writes an int or a uint64 as a uint, a string as bytes, and a []byte as it is.

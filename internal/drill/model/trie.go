@@ -2,6 +2,7 @@ package model
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 )
 
@@ -26,15 +27,28 @@ func commonPrefix(a, b string) string {
 	return a[:n]
 }
 
-// hash is that of the shortest node over these keys, which ascend.
-func (t trie) hash(keys []string) Hash {
-	key := commonPrefix(keys[0], keys[len(keys)-1])
+// packed is a key's length in bits, and then the padded key.
+func packed(key string) []byte {
 	padded := make([]byte, (len(key)+7)/8)
 	for i := range len(key) {
 		padded[i/8] |= key[i] << (7 - i%8)
 	}
+	return append(binary.BigEndian.AppendUint16(nil, uint16(len(key))), padded...)
+}
+
+// pairs are those of a snapshot.
+func (t trie) pairs() (b []byte) {
+	for _, key := range slices.Sorted(maps.Keys(t)) {
+		b = append(b, encode(packed(key), uint32(len(t[key])), t[key])...)
+	}
+	return b
+}
+
+// hash is that of the shortest node over these keys, which ascend.
+func (t trie) hash(keys []string) Hash {
+	key := commonPrefix(keys[0], keys[len(keys)-1])
 	var parts byte
-	rest := append(binary.BigEndian.AppendUint16(nil, uint16(len(key))), padded...)
+	rest := packed(key)
 	if keys[0] == key {
 		parts, rest, keys = 1, encode(rest, sum(t[key])), keys[1:]
 	}

@@ -94,20 +94,28 @@ func (q Quarantine) Causes() map[uint64][]uint64 {
 
 func lowest(ascending []uint64) []uint64 { return ascending[:min(len(ascending), 64)] }
 
-// Root is the tree hash of RFC 6962, section 2.1.
+// Root is the quarantine root.
 func (q Quarantine) Root() Hash {
-	switch len(q) {
+	var leaves [][]byte
+	for _, v := range q {
+		leaves = append(leaves, v.append(nil))
+	}
+	return treeHash(leaves)
+}
+
+// treeHash is that of RFC 6962, section 2.1.
+func treeHash(leaves [][]byte) Hash {
+	switch len(leaves) {
 	case 0:
 		return sha256.Sum256(nil)
 	case 1:
-		return sha256.Sum256(q[0].append([]byte{0}))
+		return sum(encode(byte(0), leaves[0]))
 	}
 	k := 1
-	for 2*k < len(q) {
+	for 2*k < len(leaves) {
 		k *= 2
 	}
-	left, right := q[:k].Root(), q[k:].Root()
-	return sha256.Sum256(slices.Concat([]byte{1}, left[:], right[:]))
+	return sum(encode(byte(1), treeHash(leaves[:k]), treeHash(leaves[k:])))
 }
 
 func (v Verdict) append(b []byte) []byte {

@@ -72,15 +72,20 @@ func (f flood) text() entry.Op {
 		&entry.RecordOp{Action: action, Name: name, Addresses: f.span(), Fields: fields})
 }
 
+func newFlood(seed uint64) flood {
+	f := flood{newScene(registrar), dice{rand.New(rand.NewPCG(seed, 8))}}
+	f.do(&entry.AddNumbers{Range: theirRange(model.Range{Family: 1, Last: model.Number{15: 15}})}, registrar)
+	next := []func() entry.Op{f.handle, f.contact, f.evidence, f.record, f.text}[seed%5]
+	for range 420 {
+		f.do(next(), oneOf(f.dice, registrar, registrar, registrar, registrar, registrar, registrar, registrar, trusteeKeys[0]))
+	}
+	return f
+}
+
 func TestTheLimitsOnRegularChangesDoNotDiffer(t *testing.T) {
 	var seen tally
 	Seeds(t, 5, func(t *testing.T, seed uint64) {
-		f := flood{newScene(registrar), dice{rand.New(rand.NewPCG(seed, 8))}}
-		f.do(&entry.AddNumbers{Range: theirRange(model.Range{Family: 1, Last: model.Number{15: 15}})}, registrar)
-		next := []func() entry.Op{f.handle, f.contact, f.evidence, f.record, f.text}[seed%5]
-		for range 420 {
-			f.do(next(), oneOf(f.dice, registrar, registrar, registrar, registrar, registrar, registrar, registrar, trusteeKeys[0]))
-		}
+		f := newFlood(seed)
 		l, job := model.Read(f.Entries), f.Job(f.Size, 1)
 		kept := agreed(t, "kept", l, job)
 		s, _ := expect(l, job)

@@ -184,6 +184,7 @@ func (s *site) recover(o recovery.Options) *certificate.Certificate {
 	}
 	s.chain = v.Chain.WithAddresses(s.chain.Addresses())
 	s.enter()
+	s.checkReach(v.Record)
 
 	want, q := s.expected()
 	s.same("the certificate", modelVerdictFacts(q), verdictFacts(c.Quarantine))
