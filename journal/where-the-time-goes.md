@@ -1,5 +1,88 @@
 # Where the time goes in the board's incident
 
-## The question for a borrowed machine
+[`bench incident --board`](../docs/drill.md#the-boards-incident) prints these tables. Rows of parties that had no step in a phase are left out here. Times are in seconds, and "done at" counts from the start of the clock.
+With four parties, half have finished when the second has, and the tail is the last one alone.
 
-The machine at hand has a load of 30 to 70 from other work. That hides how much of a trustee's time is computing, and how long writes stop. So one quiet machine of 32 cores is borrowed for this: how far from its floor is the incident at a tenth of the size, and with a trustee's full load?
+**The limit** is the time in which the slowest link carries what its party cannot do without: the entries without hints, from the first or from the base on, that base, and the signatures of the updates that came meanwhile. It allows nothing for round trips, faults or computing.
+
+Each figure is one run. No run had a wrong verdict among its 5,470, or an update that failed before the fence.
+
+## Before: a hundredth, with no sittings
+
+Release 0.15.0, on 6 million changes and an import of 40,000 records, on 32 cores with a load of 30 to 70 from other work. It took **417 s**, against a limit of 323 for 606 MB at 15 Mbit/s. Writes stopped for 16.4 s. Updates took 158 ms, and the slowest 1% over 338.
+
+| Phase | Party | Done at | Computing | On link | On disk | CPU s (of cores) | MB in, out (of link) | Disk MB, I/O wait | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| get ready, 398.6 s | operator | 30.9 | 35.5 | 7.4 | 0.0 | 67.3 (2%) | 955.8, 14.9 (2%) | 0, 0.0 | trustee-3 339.0, replies 16.6 |
+|  | trustee-1 | 63.4 | 41.3 | 62.9 | 0.0 | 63.6 (4%) | 794.3, 1.4 (16%) | 0, 0.3 | trustee-3 292.1, replies 1.6, operator 0.6 |
+|  | trustee-2 | 120.7 | 27.4 | 115.3 | 0.0 | 54.9 (3%) | 723.6, 0.8 (29%) | 0, 0.0 | trustee-3 248.5, replies 4.6, operator 2.7 |
+|  | trustee-3 | 398.6 | 6.3 | 371.6 | 0.0 | 42.8 (3%) | 701.2, 0.1 (94%) | 0, 0.0 | replies 15.3, operator 5.4 |
+| fence and draft, 3.8 s | operator | 402.4 | 1.1 | 0.0 | 0.0 | 1.2 (4%) | 1.0, 0.3 (0%) | 0, 0.0 | replies 2.7 |
+| check and sign, 12.3 s | trustee-1 | 403.6 | 0.9 | 0.2 | 0.0 | 0.9 (2%) | 1.4, 1.0 (1%) | 0, 0.0 | trustee-3 10.6, replies 0.7 |
+|  | trustee-2 | 406.2 | 1.2 | 0.4 | 0.0 | 1.6 (3%) | 1.6, 1.0 (2%) | 0, 0.0 | trustee-3 8.2, replies 2.4 |
+|  | trustee-3 | 414.6 | 3.0 | 4.6 | 0.0 | 3.3 (7%) | 7.8, 1.0 (34%) | 0, 0.0 | replies 4.7 |
+| open and serve, 2.6 s | operator | 416.6 | 0.3 | 0.0 | 0.0 | 0.3 (2%) | 0.3, 2.6 (1%) | 0, 0.0 | replies 1.7, replica 0.6 |
+
+Half were ready after 63 s. The last was last because of its link, which was busy for 94% of its time. So no tuning could gain more than a fifth, and it had to be given less to download.
+
+## After: the same history, with sittings
+
+The same machine, under a load of 60 to 130. It took **93 s**, against a limit of 29.5 for 55 MB. Writes stopped for 14.5 s. Updates took 212 ms, and the slowest 1% over 434. Two earlier runs took 85 and 105 s.
+
+| Phase | Party | Done at | Computing | On link | On disk | CPU s (of cores) | MB in, out (of link) | Disk MB, I/O wait | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| get ready, 75.2 s | operator | 36.5 | 25.5 | 6.3 | 0.0 | 44.8 (7%) | 782.2, 15.1 (8%) | 0, 0.0 | trustee-3 34.8, replies 8.7 |
+|  | trustee-1 | 38.1 | 10.5 | 10.2 | 0.0 | 12.0 (4%) | 129.3, 0.3 (14%) | 0, 0.0 | trustee-3 32.4, operator 22.0, replies 0.2 |
+|  | trustee-2 | 41.4 | 7.5 | 20.7 | 0.0 | 10.1 (3%) | 130.8, 0.2 (28%) | 0, 0.0 | trustee-3 30.4, operator 15.4, replies 1.2 |
+|  | trustee-3 | 75.2 | 4.0 | 46.6 | 0.0 | 6.5 (2%) | 89.0, 0.1 (63%) | 0, 0.0 | replies 13.7, operator 11.0 |
+| fence and draft, 6.7 s | operator | 81.9 | 1.7 | 0.0 | 0.0 | 1.7 (3%) | 1.7, 0.4 (0%) | 0, 0.0 | replies 5.0 |
+| check and sign, 8.2 s | trustee-1 | 83.5 | 1.1 | 0.2 | 0.0 | 1.1 (3%) | 1.3, 1.0 (1%) | 0, 0.0 | trustee-3 6.3, replies 0.7 |
+|  | trustee-2 | 85.5 | 1.0 | 0.4 | 0.0 | 1.3 (4%) | 1.7, 1.0 (3%) | 0, 0.0 | trustee-3 4.5, replies 2.3 |
+|  | trustee-3 | 90.1 | 0.9 | 1.5 | 0.0 | 1.4 (4%) | 1.9, 1.0 (12%) | 0, 0.0 | replies 5.8 |
+| open and serve, 2.9 s | operator | 92.1 | 0.4 | 0.0 | 0.0 | 0.4 (2%) | 0.3, 2.1 (1%) | 0, 0.0 | replies 1.6, replica 0.8 |
+
+At this size the fixed costs show. The slowest trustee's link idles for 29 s, mostly while it settles a head: that takes 3 to 7 s at 300 ms, and is done at the start, after the kill, under the ruling and on catching up. It pulls 89 MB, because a kill loses every chunk in flight: in one run it had pulled 27 MB by then, and kept 11.
+
+## A tenth, on a quiet machine
+
+The machine at hand hides how much of the time is computing, and how long writes stop. So one quiet machine was borrowed, to ask how far the incident is from its limit at a tenth, and with a trustee's full load. It has 32 EPYC cores without AVX-512, 62 GiB and 31 GB of disk.
+
+7ecb9686 took **348 s** on 60 million changes and 400,000 records, against a limit of 280 for 524 MB. Writes stopped for 18.5 s. Updates took 127 ms, and the slowest 1% over 246. All files were in memory.
+
+| Phase | Party | Done at | Computing | On link | On disk | CPU s (of cores) | MB in, out (of link) | Disk MB, I/O wait | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| get ready, 326.6 s | operator | 111.0 | 90.6 | 35.1 | 0.0 | 678.7 (26%) | 6586.1, 71.3 (16%) | 0, 0.0 | trustee-3 185.2, replies 15.7 |
+|  | trustee-1 | 118.3 | 34.5 | 112.1 | 0.0 | 94.4 (7%) | 1416.8, 0.8 (35%) | 0, 0.0 | trustee-3 179.1, operator 0.9 |
+|  | trustee-2 | 129.2 | 30.5 | 117.7 | 0.0 | 76.6 (6%) | 738.9, 0.5 (36%) | 0, 0.0 | trustee-3 172.7, operator 4.4, replies 1.3 |
+|  | trustee-3 | 326.6 | 8.5 | 296.0 | 0.0 | 70.3 (5%) | 556.7, 0.1 (91%) | 0, 0.0 | replies 15.3, operator 6.7 |
+| fence and draft, 5.3 s | operator | 331.9 | 2.6 | 0.0 | 0.0 | 4.4 (10%) | 1.2, 0.3 (0%) | 0, 0.0 | replies 2.7 |
+| check and sign, 12.9 s | trustee-1 | 333.2 | 1.8 | 0.2 | 0.0 | 3.5 (7%) | 1.4, 1.0 (1%) | 0, 0.0 | trustee-3 10.5, replies 0.4 |
+|  | trustee-2 | 335.1 | 1.8 | 0.4 | 0.0 | 3.5 (7%) | 1.4, 1.0 (2%) | 0, 0.0 | trustee-3 8.9, replies 1.9 |
+|  | trustee-3 | 344.8 | 4.4 | 4.1 | 0.0 | 6.7 (13%) | 6.8, 1.0 (28%) | 0, 0.0 | replies 4.5 |
+| open and serve, 3.5 s | operator | 347.3 | 0.8 | 0.0 | 0.0 | 0.8 (3%) | 0.4, 4.6 (1%) | 0, 0.0 | replies 1.8, replica 0.9 |
+
+**The table showed a fault.** In "check and sign", the slowest trustee pulled 6.8 MB where the others pulled 1.4. A waiting check said `ready` at the head with which its long download had begun, so all that was logged since was fetched while writes were stopped. At full size that would be 40 minutes of updates, or over half a minute of the stop. Since 00285449 it catches up first, until a turn is short.
+
+## With 3.3 times the history
+
+Six years of 20 million changes and 400,000 records, against twenty of 66 million and 440,000. Both ran at once on the loaded machine, in 180 and 266 s.
+
+| Trustee | MB pulled | Peak MiB | Peak MB on disk |
+|---|---|---|---|
+| 100 Mbit/s | 675, then 2,392 | 1,026, then 1,206 | 904, then 2,670 |
+| 50 Mbit/s | 359, then 1,225 | 981, then 1,143 | 678, then 1,508 |
+| 15 Mbit/s | 230, then 414 | 1,087, then 1,030 | 465, then 697 |
+
+What a trustee needs did not grow, but for the larger state: 200 MB, then 212. **What it pulls did.** Until the ruling comes it fetches entries backwards, and the ruling waits for the operator's replay of the whole log, which took 52 s, then 191. That fetching stops at 2^26 entries, which no scale model reaches. At full size that is 209 days, where the base lies 150 to 176 back, so by arithmetic the growth is at most 1.4 times. It was not measured.
+
+## How the past is staged
+
+- **Sittings** run against witnesses and mirrors that are cut back to that day. They share the history's segments by hard link, so a day costs under ten seconds to set up. Only the mirrors' folders of bases are carried on. Three are held, and not 24: the first reads the whole log, as an existing registry's does, and the base in use is then one that was computed from a base.
+- **The upkeep and the updates** are real, at a replica that goes on from the generated log. So the head is not known beforehand. The judge takes it from the recovery, demands every receipt and nothing unsent inside it, and applies those changes to the planted state by the plain rules.
+- **Days are shares of the log.** Stretching the simulated clock to six years at any size was considered and not built. A burst of 2,000 changes would then outlast a transfer's 30 days in a small history, and the witnesses' clocks would not shrink with it.
+- **Faults go by the slowest trustee's bytes,** and not by the clock, so they strike at the same point at any size and speed.
+
+Wrong guesses:
+
+- The 12 witnesses were down from the start. The upkeep rightly refused to write the first record with bases while so many were silent, so they now go down after it.
+- Histories with `--records` were generated for the large runs. One core carries their state, which made 90,000 entries a second on the borrowed machine. Without an import it made 700,000, and the brief's proportions are that generator's defaults anyway.
