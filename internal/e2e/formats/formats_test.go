@@ -87,6 +87,9 @@ func TestEveryFormatOfEveryReleaseStillOpens(t *testing.T) {
 			if semver.Compare(set, "v0.15.0") >= 0 {
 				t.Run("key with a range", func(t *testing.T) { openKeyWithARange(t, binary) })
 			}
+			if semver.Compare(set, "v0.16.0") >= 0 {
+				t.Run("bases", func(t *testing.T) { openBases(t, binary, founded, chain) })
+			}
 		})
 	}
 }

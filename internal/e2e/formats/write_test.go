@@ -26,7 +26,7 @@ example|NL|ipv4|192.0.2.0|256|20200101|allocated|IMPORTED
 example|ZZ|ipv4|198.51.100.0|256||available|
 `
 
-// TestWrite takes a small registry through a recovery, and keeps its files.
+// TestWrite takes a small registry through a sitting, a recovery and another sitting, and keeps its files.
 func TestWrite(t *testing.T) {
 	if *write == "" {
 		t.Skip("writes a data set: run with -write NAME")
@@ -51,6 +51,11 @@ func TestWrite(t *testing.T) {
 		}
 	}
 	registrar, trustees := c.Keys.Registrars[0], c.Keys.Trustees
+	sit := func(dir string, keys []string) {
+		for i, key := range keys {
+			run("trustee vouch --trust %s --key %s --dir %s-%d --yes", c.Trust, key, dir, i)
+		}
+	}
 	run("import --out manifest delegated dump")
 	for _, name := range []string{"member", "customer", "log", "registrar"} {
 		run("key new %s.key", name)
@@ -59,6 +64,7 @@ func TestWrite(t *testing.T) {
 	run("transfer 198.51.100.0/25 --to MEMBER --evidence contract --key member.key --key %s --receipt receipt", registrar)
 	run("record create 198.51.100.0/28 netname=KEPT --key member.key")
 	run("contact erase MEMBER member.key --key member.key")
+	sit("before", trustees[:3])
 	run("transfer 198.51.100.128/25 --to MEMBER --key member.key --key %s", registrar)
 	run("record create 198.51.100.128/28 netname=UNDONE --key member.key")
 	check(t, os.WriteFile(filepath.Join(work, "ruling.json"), fmt.Appendf(nil, `{"void": [{"index": %d}]}`, voided), 0o644))
@@ -83,6 +89,7 @@ func TestWrite(t *testing.T) {
 	run("dispute MEMBER --mine %d --key member.key --out dispute", allocated)
 	run("lookup 198.51.100.1 --save answer")
 	run("history 198.51.100.129 --save history")
+	sit("after", trustees[:3])
 	run("audit --dir audit --document-key %s", c.Keys.Operator)
 	run("export --format jsonl --out exported --dir export")
 	run("backup --key registrar.key --from %s --to backup", c.Replicas[0].Dir)
@@ -98,9 +105,14 @@ func TestWrite(t *testing.T) {
 	keep := map[string]string{
 		"trust": c.Trust, "replica": c.Replicas[0].Dir, "witness": c.Witnesses[0].Dir, "witness.key": c.Witnesses[0].Key,
 		"trustee.key": trustees[0], "trustee.key.ledger": trustees[0] + ".ledger",
+		"mirror/bases": filepath.Join(c.Mirrors[0].Dir, "bases"),
+	}
+	for _, name := range []string{"bases", "from-base", "unsigned-vouches"} {
+		keep["sitting/"+name] = filepath.Join(work, "after-0", name)
 	}
 	for _, name := range strings.Fields(`manifest member.key receipt change answer history memory export backup notices bundle dispute
-		audit/fence audit/record audit/answers audit/progress audit/findings.json audit/seals.json audit/certificate`) {
+		audit/fence audit/record audit/answers audit/progress audit/findings.json audit/seals.json audit/certificate
+		audit/bases-plan.json audit/compared-bases.json`) {
 		keep[name] = filepath.Join(work, name)
 	}
 	for name, from := range keep {
