@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -30,6 +31,8 @@ type epochChange struct {
 	recovery bool
 	args     []string
 	last     string
+	// stolenFrom is the first entry that the ruling reaches.
+	stolenFrom uint64
 }
 
 func (l *load) newUpkeep() *epochChange {
@@ -46,14 +49,15 @@ func (l *load) newRecovery(steal bool) *epochChange {
 	c.registrar++
 	c.awaited = 0
 	dir := c.path(fmt.Sprint("change", c.logKey))
-	e := &epochChange{l: l, dir: dir, recovery: true, args: []string{"recover", "--trust", c.trust, "--dir", dir, "--log-key", c.keyFile(fmt.Sprint("log", c.logKey)),
+	e := &epochChange{l: l, dir: dir, recovery: true, stolenFrom: math.MaxUint64, args: []string{"recover", "--trust", c.trust, "--dir", dir, "--log-key", c.keyFile(fmt.Sprint("log", c.logKey)),
 		"--pool-key", c.registrars[c.registrar].Public().String(), "--document-key", c.keyFile("trustee4"), "--reason", "a trial"}}
 	for _, r := range c.replicas {
 		e.args = append(e.args, "--source", r.url())
 	}
 	if steal {
 		size := l.size.Load()
-		e.rule(fmt.Sprintf(`{"stolen":[{"key":"%s","from":%d,"unused":true}]}`, l.keys[1+rand.IntN(busyHolders)].Load().Public(), size-rand.Uint64N(min(size-640, 2000)+1)))
+		e.stolenFrom = size - rand.Uint64N(min(size-640, 2000)+1)
+		e.rule(fmt.Sprintf(`{"stolen":[{"key":"%s","from":%d,"unused":true}]}`, l.keys[1+rand.IntN(busyHolders)].Load().Public(), e.stolenFrom))
 	}
 	return e
 }

@@ -275,47 +275,54 @@ func init() {
 		say("  recover ended with %d", <-done)
 		l.stuck = !e.finish()
 	}
-	// The drill's intruder forges entries, the load goes on over them in a storm, and a recovery follows.
 	scripted["robbery"] = func(l *load, c *cluster) {
-		l.hush()
-		l.probe()
-		wait(1)
-		must(os.WriteFile(c.path("now.trust"), l.first().Chain().Marshal(), 0o644))
-		t := &theft{Epoch: l.first().Head().Number.Epoch, Start: now(), End: 1 << 62}
-		add(l.record, &l.Thefts, t)
-		c.term(c.replicas...)
-		args := []string{"rob", "--trust", c.path("now.trust"), "--out", c.path(fmt.Sprint("robbed", t.Epoch)), "--victims", "3", "--blocks", "3", "--seed", fmt.Sprint(rand.Uint32()),
-			"--log-key", c.keyFile(fmt.Sprint("log", c.logKey)), "--registrar-key", c.keyFile(fmt.Sprint("registrar", c.registrar))}
-		for _, r := range c.replicas {
-			args = append(args, "--replica-dir", c.data(r))
-			r.backups = nil
+		l.robbery(func(e *epochChange) {
+			l.stormy(func() { e.run(time.Duration(rand.IntN(8000)+200)*time.Millisecond, c.trusteeFlags()...) })
+		})
+	}
+}
+
+// robbery has the drill's intruder forge entries. The load goes on over them in a storm, and then begin starts a recovery.
+func (l *load) robbery(begin func(*epochChange)) {
+	c := l.c
+	l.hush()
+	l.probe()
+	wait(1)
+	must(os.WriteFile(c.path("now.trust"), l.first().Chain().Marshal(), 0o644))
+	t := &theft{Epoch: l.first().Head().Number.Epoch, Start: now(), End: 1 << 62}
+	add(l.record, &l.Thefts, t)
+	c.term(c.replicas...)
+	args := []string{"rob", "--trust", c.path("now.trust"), "--out", c.path(fmt.Sprint("robbed", t.Epoch)), "--victims", "3", "--blocks", "3", "--seed", fmt.Sprint(rand.Uint32()),
+		"--log-key", c.keyFile(fmt.Sprint("log", c.logKey)), "--registrar-key", c.keyFile(fmt.Sprint("registrar", c.registrar))}
+	for _, r := range c.replicas {
+		args = append(args, "--replica-dir", c.data(r))
+		r.backups = nil
+	}
+	rc, out := c.commandOf("cadastre-drill", time.Minute, args...)
+	if say("  rob: %s", tail(out, 300)); rc != 0 {
+		giveUp("rob: %s", out)
+	}
+	c.start(c.replicas...)
+	l.still.Store(false)
+	wait(4)
+	for range 3 {
+		if len(c.followers) > 0 {
+			some := shuffled(c.followers)[:1+rand.IntN(len(c.followers))]
+			say("  %v %s", names(some), l.hurtFollowers(some))
 		}
-		rc, out := c.commandOf("cadastre-drill", time.Minute, args...)
-		if say("  rob: %s", tail(out, 300)); rc != 0 {
-			giveUp("rob: %s", out)
-		}
-		c.start(c.replicas...)
-		l.still.Store(false)
-		wait(4)
-		for range 3 {
-			if len(c.followers) > 0 {
-				some := shuffled(c.followers)[:1+rand.IntN(len(c.followers))]
-				say("  %v %s", names(some), l.hurtFollowers(some))
-			}
-			l.storm(1, false)
-			l.mishap(pick([]string{"power", "sick", "crowd"}))
-			waitAbout(1, 3)
-			c.heal()
-			waitAbout(1, 3)
-		}
-		e := l.newRecovery(rand.IntN(2) == 0)
-		e.args = append(e.args, "--irregular", "keep")
-		l.stormy(func() { e.run(time.Duration(rand.IntN(8000)+200)*time.Millisecond, c.trusteeFlags()...) })
-		if l.stuck = !e.finish(); !l.stuck {
-			e.serve()
-			l.settled("a robbery")
-			t.End = now() + 2*second
-		}
+		l.storm(1, false)
+		l.mishap(pick([]string{"power", "sick", "crowd"}))
+		waitAbout(1, 3)
+		c.heal()
+		waitAbout(1, 3)
+	}
+	e := l.newRecovery(rand.IntN(2) == 0)
+	e.args = append(e.args, "--irregular", "keep")
+	begin(e)
+	if l.stuck = !e.finish(); !l.stuck {
+		e.serve()
+		l.settled("a robbery")
+		t.End = now() + 2*second
 	}
 }
 
