@@ -7,7 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/trusttest"
 )
 
 func TestEntriesThatTheVotesWaitForTakeOneTrip(t *testing.T) {
@@ -52,4 +56,32 @@ func TestEntriesThatTheVotesWaitForTakeOneTrip(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An upload keeps its turn while it waits, and behind a proxy the leader shares its turns with every stranger.
+func TestOnlyTheLogKeysUploadsWaitForTheirCheckpoint(t *testing.T) {
+	f := setUpVoting(t)
+	f.save([]byte("saved"))
+	beyond := upload{f.signed().Origin, 1, 7}.append(nil)
+	synctest.Test(t, func(t *testing.T) {
+		handler := f.mirror.Handler()
+		remote := archive.NewRemote(f.url, trusttest.Key("log-1"), &http.Client{Transport: inProcess{handler}}).For(f.mirror.config.Key.Public())
+		// The first has no challenge to sign, and so is like a stranger's. Its reply brings one.
+		for i, want := range []time.Duration{0, overtakenPatience} {
+			began := time.Now()
+			if _, err := remote.PostUnlimited(t.Context(), addEntriesPath, beyond); !hasStatus(err, http.StatusConflict) || time.Since(began) != want {
+				t.Errorf("upload %d ends after %v, not %v: %v", i+1, time.Since(began), want, err)
+			}
+		}
+	})
+}
+
+type inProcess struct{ http.Handler }
+
+func (h inProcess) RoundTrip(r *http.Request) (*http.Response, error) {
+	reply := httptest.NewRecorder()
+	h.ServeHTTP(reply, r)
+	resp := reply.Result()
+	resp.Request = r
+	return resp, nil
 }

@@ -85,7 +85,8 @@ func (m *Mirror) addPending(req gate.Request, binding, a *gate.Approval) (added 
 
 // addEntries takes an add-entries body. It returns the cosignature, or a
 // *progress if the client should go on from somewhere else. It takes no entry from until on.
-func (m *Mirror) addEntries(body *bufio.Reader, until uint64) (checkpoint.Signature, error) {
+// Each step waits with patience for any call that it has overtaken.
+func (m *Mirror) addEntries(body *bufio.Reader, until uint64, patience time.Duration) (checkpoint.Signature, error) {
 	var none checkpoint.Signature
 	u, err := readUpload(body)
 	if err != nil {
@@ -93,7 +94,7 @@ func (m *Mirror) addEntries(body *bufio.Reader, until uint64) (checkpoint.Signat
 	}
 	var target *gate.Approval
 	var holes merkle.Holes
-	untilNotOvertaken(func() bool {
+	untilNotOvertaken(patience, func() bool {
 		beyond := m.isBeyondPending(u)
 		target, holes, err = m.target(u)
 		return err != nil && beyond
@@ -117,7 +118,7 @@ func (m *Mirror) addEntries(body *bufio.Reader, until uint64) (checkpoint.Signat
 		if err := m.provePackage(target, &p, holes); err != nil {
 			return none, err
 		}
-		untilNotOvertaken(func() bool {
+		untilNotOvertaken(patience, func() bool {
 			err = m.addPackage(target, &p, until)
 			return gate.StatusOf(err) == statusNeedsDocument
 		})

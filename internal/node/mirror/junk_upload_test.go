@@ -20,7 +20,7 @@ func TestJunkUploadReadsNoEntries(t *testing.T) {
 	for range 50 {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := f.mirror.addEntries(bufio.NewReader(bytes.NewReader(junk)), math.MaxUint64)
+		_, err := f.mirror.addEntries(bufio.NewReader(bytes.NewReader(junk)), math.MaxUint64, 0)
 		runtime.ReadMemStats(&after)
 		wantStatus(t, err, http.StatusUnprocessableEntity)
 		if least = min(least, after.TotalAlloc-before.TotalAlloc); least < count*size/4 {

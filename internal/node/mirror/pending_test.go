@@ -43,6 +43,6 @@ func TestStrangerCannotCrowdOutTheLeadersPendingCheckpoint(t *testing.T) {
 		must(t, f.leader.Log.Append(logtest.Tiny(0, 10+i, 11+i)))
 		must(t, f.announce(0))
 	}
-	_, err = f.mirror.addEntries(bufio.NewReader(bytes.NewReader(body)), math.MaxUint64)
+	_, err = f.mirror.addEntries(bufio.NewReader(bytes.NewReader(body)), math.MaxUint64, 0)
 	must(t, err)
 }

@@ -120,7 +120,7 @@ func TestStalledUploadHoldsUpNobody(t *testing.T) {
 	f.vote()
 	r, w := io.Pipe()
 	done := make(chan error)
-	go func() { _, err := f.mirror.addEntries(bufio.NewReader(r), math.MaxUint64); done <- err }()
+	go func() { _, err := f.mirror.addEntries(bufio.NewReader(r), math.MaxUint64, 0); done <- err }()
 	_, err = w.Write(body[:len(body)/2])
 	must(t, err)
 	f.save([]byte("a later round"))

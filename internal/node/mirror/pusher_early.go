@@ -2,10 +2,12 @@ package mirror
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/retry"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // The votes wait for the mirrors' copies of the round, so each trip of an upload, and each write that it waits for,
@@ -67,9 +69,19 @@ func (p *Pusher) uploadThenNote(ctx context.Context, r Round, s *checkpoint.Sign
 	return lines, func() error { return <-reply }, err
 }
 
+// patienceFor lets only the log key's uploads wait. One that waits keeps its turn, so a few strangers behind
+// the leader's proxy could hold up every round. Any other sender is invited to sign its next.
+func patienceFor(logKey *archive.Guard, w http.ResponseWriter, r *http.Request) time.Duration {
+	if logKey.Knows(r) {
+		return overtakenPatience
+	}
+	logKey.Challenge(w, r)
+	return 0
+}
+
 // untilNotOvertaken repeats a mirror's step of an upload for as long as that may mend it.
-func untilNotOvertaken(step func() (overtook bool)) {
-	ctx, cancel := context.WithTimeout(context.Background(), overtakenPatience)
+func untilNotOvertaken(patience time.Duration, step func() (overtook bool)) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	pauses := retry.Doubling(time.Millisecond/2, 4*time.Millisecond)
 	for step() {

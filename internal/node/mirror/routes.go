@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/node/recipient"
@@ -77,7 +78,9 @@ func leaderApart(logKey *archive.Guard, next http.Handler) http.Handler {
 // uploadRoutes returns the leader's calls.
 func (m *Mirror) uploadRoutes(logKey *archive.Guard) (t witness.Table) {
 	inflating := witness.NewTurns(maxInflating)
-	addEntries := func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) }
+	addEntries := func(w http.ResponseWriter, r *http.Request) {
+		m.serveAddEntries(w, r, inflating, patienceFor(logKey, w, r))
+	}
 	addDocuments, addVerdicts := m.loggingFaults(m.serveAddDocuments).ServeHTTP, m.loggingFaults(m.verdicts.serveAdd).ServeHTTP
 	t.Add("POST "+addCheckpointPath, witness.Verifies, witness.Handler(m.serveAddCheckpoint))
 	t.Add("POST "+addCosignedPath, witness.Verifies, m.loggingFaults(m.serveAddCosigned))
@@ -228,9 +231,9 @@ func (m *Mirror) serveRewind(_ http.ResponseWriter, r *http.Request) ([]byte, er
 	return fmt.Appendf(nil, "%d\n", size), err
 }
 
-func (m *Mirror) serveAddEntries(w http.ResponseWriter, r *http.Request, inflating *witness.Turns) {
+func (m *Mirror) serveAddEntries(w http.ResponseWriter, r *http.Request, inflating *witness.Turns, patience time.Duration) {
 	w.Header().Set("Accept-Encoding", "gzip")
-	line, err := m.readEntries(r, inflating)
+	line, err := m.readEntries(r, inflating, patience)
 	if p, ok := errors.AsType[*progress](err); ok {
 		w.Header().Set("Content-Type", "text/x.tlog.mirror-info")
 		w.WriteHeader(p.status)
@@ -255,7 +258,7 @@ func (m *Mirror) loggingFaults(serve witness.Handler) witness.Handler {
 	}
 }
 
-func (m *Mirror) readEntries(r *http.Request, inflating *witness.Turns) (line checkpoint.Signature, err error) {
+func (m *Mirror) readEntries(r *http.Request, inflating *witness.Turns, patience time.Duration) (line checkpoint.Signature, err error) {
 	until := uint64(math.MaxUint64)
 	if query := r.URL.Query(); query.Has(untilParameter) {
 		if until, err = checkpoint.ParseSize(query.Get(untilParameter)); err != nil {
@@ -263,7 +266,7 @@ func (m *Mirror) readEntries(r *http.Request, inflating *witness.Turns) (line ch
 		}
 	}
 	add := func(body io.Reader) (err error) {
-		line, err = m.addEntries(bufio.NewReaderSize(body, 16<<10), until)
+		line, err = m.addEntries(bufio.NewReaderSize(body, 16<<10), until, patience)
 		return err
 	}
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {

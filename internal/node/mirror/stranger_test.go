@@ -33,7 +33,7 @@ func TestNoSignatureIsVerifiedUnderAMirrorsLock(t *testing.T) {
 	for call, junk := range map[string]func(){
 		addCosignedPath:   func() { _ = f.mirror.addCosigned(redated) },
 		addCheckpointPath: func() { _ = f.mirror.addCheckpoint(gate.Request{Old: 1, Signed: own}) },
-		addEntriesPath:    func() { _, _ = f.mirror.addEntries(bufio.NewReader(bytes.NewReader(beyond)), math.MaxUint64) },
+		addEntriesPath:    func() { _, _ = f.mirror.addEntries(bufio.NewReader(bytes.NewReader(beyond)), math.MaxUint64, 0) },
 	} {
 		if testenv.MostlyUnder(&f.mirror.mu, junk) {
 			t.Errorf("a stranger's %s holds the lock for most of its work", call)
