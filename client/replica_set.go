@@ -23,6 +23,14 @@ type replicaSet struct {
 	endpoints map[string]*endpoint
 }
 
+// Replicas returns the URLs that the client asks.
+func (c *Client) Replicas() []string {
+	if len(c.options.Replicas) > 0 {
+		return slices.Clone(c.options.Replicas)
+	}
+	return slices.Clone(c.Chain().Current().Config.Replicas)
+}
+
 func (rs *replicaSet) endpoint(url string) (*endpoint, error) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()

@@ -44,7 +44,8 @@ func (h *holdingsBeforeWatch) takeImports(items []entry.Imported) {
 
 // take follows any change, in the order of the log. It checks the signatures of those that it judges.
 // setAside is a recovery's verdict on a change that names the holder, or nil.
-func (h *holdingsBeforeWatch) take(index uint64, change *entry.Change, setAside *verdict.Verdict) {
+func (h *holdingsBeforeWatch) take(e *filter.Entry, setAside *verdict.Verdict) {
+	index, change := e.Index, e.Change
 	if index >= h.end {
 		return
 	}
@@ -52,33 +53,23 @@ func (h *holdingsBeforeWatch) take(index uint64, change *entry.Change, setAside 
 	switch op := change.Op.(type) {
 	case *entry.AddNumbers:
 		if h.id == entry.Pool {
-			h.gain(partsThatStand(op.Range, setAside))
+			h.gain(filter.PartsThatStand(op.Range, setAside))
 		}
 	case *entry.Transfer:
 		switch {
 		case op.To == h.id:
-			h.gain(partsThatStand(op.Range, setAside))
+			h.gain(filter.PartsThatStand(op.Range, setAside))
 		case op.From == h.id:
-			h.takeSale(index, change, partsThatStand(op.Range, setAside))
+			h.takeSale(e, filter.PartsThatStand(op.Range, setAside))
 		// No recovery lets another holder's transfer of these numbers stand, so a judged one took nothing.
 		case index >= h.judged && h.numbers.Meets(op.Range):
-			h.noteLoss(stepOf(index, change, false), filter.AnotherHolder)
+			h.noteLoss(stepOf(e, false), filter.AnotherHolder)
 		}
 	default:
 		if bearsOnPast(op) && slices.Contains(change.Parties(), h.id) {
-			h.follow(stepOf(index, change, setAside != nil))
+			h.follow(stepOf(e, setAside != nil))
 		}
 	}
-}
-
-func partsThatStand(r number.Range, setAside *verdict.Verdict) []number.Range {
-	switch {
-	case setAside == nil:
-		return []number.Range{r}
-	case setAside.Partly():
-		return r.Without(setAside.Skipped)
-	}
-	return nil
 }
 
 func (h *holdingsBeforeWatch) gain(parts []number.Range) {
@@ -89,9 +80,9 @@ func (h *holdingsBeforeWatch) gain(parts []number.Range) {
 
 // takeSale notes even a sale that the holder's keys signed, since only the holder knows whether they were stolen.
 // The pool's are the exception: they are every allocation that the registry ever made.
-func (h *holdingsBeforeWatch) takeSale(index uint64, change *entry.Change, parts []number.Range) {
-	if index >= h.judged {
-		sale := stepOf(index, change, false)
+func (h *holdingsBeforeWatch) takeSale(e *filter.Entry, parts []number.Range) {
+	if e.Index >= h.judged {
+		sale := stepOf(e, false)
 		if doubt := h.doubtOf(sale); doubt != "" {
 			h.gain(parts)
 			h.noteLoss(sale, doubt)
@@ -99,7 +90,7 @@ func (h *holdingsBeforeWatch) takeSale(index uint64, change *entry.Change, parts
 		}
 	}
 	if h.id != entry.Pool && len(parts) > 0 {
-		h.noteLoss(stepOf(index, change, false), "")
+		h.noteLoss(stepOf(e, false), "")
 	}
 	for _, r := range parts {
 		h.numbers.Remove(r)

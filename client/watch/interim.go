@@ -33,7 +33,7 @@ type beginning struct {
 }
 
 func begin(ctx context.Context, c *client.Client, options *Options, targets []Target) (*beginning, error) {
-	b := &beginning{starter: starter{client: c, options: options, historyPatience: historyPatience}}
+	b := &beginning{starter: starter{client: c, options: options, historyPatience: historyPatience, abridging: new(abridging)}}
 	for _, target := range targets {
 		m, err := b.start(ctx, target)
 		if err != nil {
@@ -87,6 +87,7 @@ type interim struct {
 func newInterim(options *Options, deliver func(Event) error) *interim {
 	in := &interim{options: options, deliver: deliver, told: map[[sha256.Size]byte]bool{}}
 	options.Trouble, options.Believes = locked(&in.calling, options.Trouble), locked(&in.calling, options.Believes)
+	options.Rests = locked(&in.calling, options.Rests)
 	return in
 }
 
@@ -119,7 +120,7 @@ func (in *interim) cover(ctx context.Context, b *beginning, places []Position) (
 	}
 	unsaved := *in.options
 	unsaved.Save, unsaved.Once = nil, false
-	early, isWanted := b.cloneWith(&unsaved), !in.options.Once || b.size() > longLog
+	early := b.cloneWith(&unsaved)
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -130,7 +131,7 @@ func (in *interim) cover(ctx context.Context, b *beginning, places []Position) (
 		defer checked()
 		b, err = in.check(ctx, b, places)
 	})
-	if isWanted && sleep.For(meanwhile, interimAfter) {
+	if in.isWanted(meanwhile, early) {
 		if failure := in.watch(meanwhile, early); failure != nil {
 			stop()
 			check.Wait()
@@ -141,6 +142,18 @@ func (in *interim) cover(ctx context.Context, b *beginning, places []Position) (
 		return nil, fmt.Errorf("checking the registry's list of contacts against the log: %w", err)
 	}
 	return b, b.reportEarlierLosses(in.report)
+}
+
+// isWanted waits to see whether the check is long. While a base is read, the interim would only fetch the same histories a second time.
+func (in *interim) isWanted(ctx context.Context, b *beginning) bool {
+	for began, atBase := time.Now(), true; atBase && time.Since(began) < b.historyPatience; {
+		atBase = b.abridging.underWay.Load()
+		if !sleep.For(ctx, interimAfter) {
+			return false
+		}
+		atBase = atBase || b.abridging.underWay.Load()
+	}
+	return !in.options.Once || b.size()-b.abridging.spared.Load() > longLog
 }
 
 // check settles the members. After a failure it begins again from their places, since a recovery may have changed the lists.
@@ -169,7 +182,7 @@ func (in *interim) check(ctx context.Context, b *beginning, places []Position) (
 
 // watch reports until ctx ends, which is no failure. A holder whose history is not to be had gets the registry's list.
 func (in *interim) watch(ctx context.Context, b *beginning) error {
-	in.options.Trouble(fmt.Errorf("the log's %d entries are being read to check the contacts: until that ends, events are marked on the replicas' word", b.size()))
+	in.options.Trouble(fmt.Errorf("%d of the log's entries are being read to check the contacts: until that ends, events are marked on the replicas' word", b.size()-b.abridging.spared.Load()))
 	pasts, chain := map[entry.HolderID]*past{}, b.client.Chain()
 	asking, cancel := context.WithTimeout(ctx, b.historyPatience) // for them all, since every alarm waits
 	defer cancel()

@@ -13,7 +13,6 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/registry/keyring"
-	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
@@ -55,23 +54,23 @@ func (p *past) takeImports(id entry.HolderID, items []entry.Imported) {
 }
 
 // take follows any change, in the order of the log.
-func (p *past) take(id entry.HolderID, index uint64, change *entry.Change, setAside *verdict.Verdict) {
-	if bearsOnPast(change.Op) && slices.Contains(change.Parties(), id) {
-		p.steps = append(p.steps, stepOf(index, change, setAside != nil))
+func (p *past) take(id entry.HolderID, e *filter.Entry, setAside *verdict.Verdict) {
+	if bearsOnPast(e.Change.Op) && slices.Contains(e.Change.Parties(), id) {
+		p.steps = append(p.steps, stepOf(e, setAside != nil))
 	}
 	if p.holdings != nil {
-		p.holdings.take(index, change, setAside)
+		p.holdings.take(e, setAside)
 	}
 }
 
-func stepOf(index uint64, change *entry.Change, setAside bool) keyring.Step {
-	return keyring.Step{Index: index, ID: change.ID(), Change: change, Signers: signers.Of(change), SetAside: setAside}
+func stepOf(e *filter.Entry, setAside bool) keyring.Step {
+	return keyring.Step{Index: e.Index, ID: e.Change.ID(), Change: e.Change, Signers: e.Signers(), SetAside: setAside}
 }
 
 // Any of a holder's fields can supersede a change to its demand.
 func bearsOnPast(op entry.Op) bool { return keyring.BearsOn(op) || op.Code() == entry.CodeSetFields }
 
-// readPasts reads the whole log once, for all the listed holders. Nothing less shows that no removal of a key is left out.
+// readPasts reads the log once, or a base and the rest, for all the listed holders. Nothing less shows that no removal of a key is left out.
 func (s *starter) readPasts(ctx context.Context, chain *trust.Chain) (map[entry.HolderID]*past, error) {
 	pasts, unread := map[entry.HolderID]*past{}, map[entry.HolderID]*past{}
 	for _, l := range s.listings {
@@ -122,7 +121,7 @@ func (s *starter) readHistory(ctx context.Context, id entry.HolderID, chain *tru
 	p := s.newPast(id, chain)
 	for _, item := range slices.Backward(items) {
 		if p.takeImports(id, item.Imports); item.Change != nil {
-			p.take(id, item.Index, item.Change, item.Verdict)
+			p.take(id, filter.Read(item.Index, item.Change.Bytes()), item.Verdict)
 		}
 	}
 	return p, nil
@@ -138,6 +137,7 @@ func (s *starter) readLog(ctx context.Context, pasts map[entry.HolderID]*past) e
 	if err != nil {
 		return err
 	}
+	s.abridging.abridge(ctx, source, s.options, head.Tree.Size, interestsOfPasts(pasts, setAside))
 	for next, failures := uint64(1), 0; next < head.Tree.Size; {
 		var entries []feed.Entry
 		if entries, next, err = source.Read(ctx, sieveOf(pasts), next, head.Tree.Size, head.Verified); err == nil {
@@ -198,17 +198,17 @@ func takeEntry(pasts map[entry.HolderID]*past, e feed.Entry, setAside *verdict.V
 			p.takeImports(id, items)
 		}
 	}
-	change, err := entry.ParseChange(e.Bytes)
-	switch {
-	case err != nil:
+	read := e.Read()
+	switch change := read.Change; {
+	case change == nil:
 	case filter.Moves(change.Op): // it may take the numbers of a holder that it does not name
 		for id, p := range pasts {
-			p.take(id, e.Index, change, setAside)
+			p.take(id, read, setAside)
 		}
 	case bearsOnPast(change.Op):
 		for _, id := range change.Parties() {
 			if p := pasts[id]; p != nil {
-				p.take(id, e.Index, change, setAside)
+				p.take(id, read, setAside)
 			}
 		}
 	}

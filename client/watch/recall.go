@@ -21,7 +21,7 @@ func (w *watcher) recall(ctx context.Context, line timeline, head *trust.Verifie
 			return err
 		}
 		for _, e := range entries {
-			read := filter.Read(e.Index, e.Bytes)
+			read := e.Read()
 			for _, f := range lacking {
 				if e.Index < f.Writes.From {
 					f.Recall(line.epochsAt(e.Index), read)

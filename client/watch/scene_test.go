@@ -25,6 +25,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/store/archive/setaside"
 	"meridian.example/cadastre/internal/store/archive/tiles"
+	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -42,6 +43,8 @@ type mirror struct {
 	old bool
 	// verdicts are the lists that it holds, by root.
 	verdicts sync.Map
+	// files are served under basestore.Path.
+	files sync.Map
 }
 
 func (m *mirror) Size() uint64        { return uint64(m.registry.View().Tree.N) }
@@ -88,6 +91,13 @@ func (m *mirror) serve(t *testing.T, r *servertest.Registry) string {
 		root, _ := entry.ParseHash(q.PathValue("root"))
 		if list := m.verdictsWith(root); list != nil {
 			_, _ = list.WriteTo(w)
+		} else {
+			http.NotFound(w, q)
+		}
+	})
+	mux.HandleFunc(basestore.Path, func(w http.ResponseWriter, q *http.Request) {
+		if file, held := m.files.Load(q.URL.Path); held {
+			_, _ = w.Write(file.([]byte))
 		} else {
 			http.NotFound(w, q)
 		}

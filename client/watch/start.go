@@ -26,6 +26,7 @@ type starter struct {
 	listings []listing
 	// historyPatience is how long the replicas get for one page of a history.
 	historyPatience time.Duration
+	abridging       *abridging
 }
 
 func (s *starter) newFeed() *feed.Feed {

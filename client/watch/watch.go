@@ -4,7 +4,7 @@
 // the mirrors hold it. So a member who reads every entry from a mirror, and
 // hashes them all into a fully cosigned checkpoint, cannot be kept from seeing
 // it. Watching judges nothing: it shows who signed, and the member knows whether
-// that was them.
+// that was them. Of a base that the trustees vouched for, it need read only its own entries: see Basis.
 //
 // What a watch reports is a function of the log and of its
 // Position. The feed supplies proven entries and verdicts, and a filter marks them.
@@ -54,10 +54,15 @@ type Options struct {
 	// Relist takes the registry's word again as the watch starts. Its contacts and
 	// thresholds replace the position's, and its numbers are added.
 	Relist bool
-	// BelieveHistory checks listed contacts against the holder's history, and not the whole log. That is far
+	// BelieveHistory checks listed contacts against the holder's history, and not a base or the whole log. That is
 	// less to read. It is off because replicas that leave a removal out of the history can then pass off the key.
 	// Turn it on if a monitor vouches for them (journal/bugs/first-watch-believes-a-history.md).
 	BelieveHistory bool
+	// WholeLog takes nothing from a base that the trustees vouched for. It is off because it costs about 100 bytes for each entry of
+	// the log. Turn it on to doubt the trustees, or to prove what a Basis leaves unproven (journal/watch-from-a-base.md).
+	WholeLog bool
+	// Rests is told, before the events that depend on it, when a holder's past is taken from a base. If it is nil, Trouble hears what is unproven.
+	Rests func(Basis)
 	// Drop are numbers to watch no longer. Those that the registry lists as the holder's stay.
 	Drop []number.Range
 	// Once stops the watch when it reaches the present. It fails if it cannot
@@ -109,6 +114,14 @@ func FollowAll(ctx context.Context, c *client.Client, targets []Target, options 
 	}
 	if options.Believes == nil {
 		options.Believes = func(*state.Holder) {}
+	}
+	if options.Rests == nil {
+		trouble := options.Trouble
+		options.Rests = func(b Basis) {
+			if !b.IsProven() {
+				trouble(errors.New(b.String()))
+			}
+		}
 	}
 	for _, target := range targets {
 		positions = append(positions, target.From)
@@ -166,6 +179,7 @@ type watcher struct {
 func (w *watcher) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx) // which ends the questions to slow mirrors
 	defer cancel()
+	w.abridge(ctx)
 	for turn := 1; len(w.members) > 0; turn++ {
 		if len(w.feed.Mirrors()) == 0 {
 			return errNoMirror
@@ -275,7 +289,7 @@ func (w *watcher) readTo(ctx context.Context, head *trust.Verified) error {
 			return err
 		}
 		for _, e := range entries {
-			epochs, read := line.epochsAt(e.Index), filter.Read(e.Index, e.Bytes)
+			epochs, read := line.epochsAt(e.Index), e.Read()
 			for _, m := range w.members {
 				if err := m.take(epochs, read, recall, tell); err != nil {
 					return err

@@ -45,13 +45,14 @@ line for each holder says where to resume.`,
 	}
 	f.Add(cmd)
 	cmd.Flags().StringArrayVar(&f.options.Mirrors, "mirror", nil, "read from this `URL`, not the mirrors in the trust file (repeatable)")
-	cmd.Flags().StringArrayVar(&f.from, "from", nil, "start at the `position` that the last watch printed, or at an entry, such as 0 for the whole log; one for all holders, or one for each (default: now)")
+	cmd.Flags().StringArrayVar(&f.from, "from", nil, "start at the `position` that the last watch printed, or at an entry, such as 0 for the whole history; one for all holders, or one for each (default: now)")
 	cmd.Flags().BoolVar(&f.options.Once, "once", false, "stop on reaching the present, and fail if no checkpoint of the last 30 s shows that it has")
 	cmd.Flags().StringVar(&f.hook.command, "exec", "", "run this `program`, with no shell, for each flagged event, which is JSON on its standard input")
 	cmd.Flags().StringArrayVar(&f.hook.args, "exec-arg", nil, "give the program this `argument` (repeatable)")
 	cmd.Flags().StringVar(&f.stateDir, "state", "", "keep the positions in this `directory`, and go on from them (default with --exec: in the client's memory)")
 	cmd.Flags().BoolVar(&f.options.Relist, "relist", false, "believe the registry's present contacts and thresholds in place of the position's, and add the numbers that it lists")
-	cmd.Flags().BoolVar(&f.options.BelieveHistory, "believe-history", false, "check the listed contacts against the replicas' history of the holder, which is quick but may lack a key's removal (default: against the whole log)")
+	cmd.Flags().BoolVar(&f.options.BelieveHistory, "believe-history", false, "check the listed contacts against the replicas' history of the holder, which is quick but may lack a key's removal (default: against a base and the log)")
+	cmd.Flags().BoolVar(&f.options.WholeLog, "whole-log", false, "read the holder's past from the whole log, and take nothing from a base that the trustees vouched for")
 	cmd.Flags().StringArrayVar(&f.drop, "drop", nil, "stop watching these `numbers`, except any that the registry lists as the holder's (repeatable)")
 	return cmd
 }
@@ -85,6 +86,7 @@ func (f *watchFlags) run(cmd *cobra.Command, names []string) error {
 	}
 	f.options.Trouble = warn
 	f.options.Believes = func(holder *state.Holder) { printBelieved(cmd, holder) }
+	f.options.Rests = func(basis watch.Basis) { printBasis(cmd, basis) }
 	f.hook.output, f.hook.warn, f.hook.retries = cmd.ErrOrStderr(), warn, !f.options.Once
 	if f.hook.command != "" {
 		output.SurviveClosedOutput()
@@ -171,6 +173,15 @@ func (f *watchFlags) positionsDir(c *client.Client) string {
 		return filepath.Join(c.Dir(), "watch", "state")
 	}
 	return f.stateDir
+}
+
+// printBasis goes to standard error, as printBelieved does.
+func printBasis(cmd *cobra.Command, basis watch.Basis) {
+	if command.WantsJSON(cmd) {
+		_ = json.NewEncoder(cmd.ErrOrStderr()).Encode(map[string]any{"base": basis}) // as for a warning
+		return
+	}
+	fmt.Fprintln(cmd.ErrOrStderr(), basis)
 }
 
 // printBelieved shows what an intruder may have written before the watch began. It is no event, so it goes to standard error.

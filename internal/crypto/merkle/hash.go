@@ -200,6 +200,23 @@ func (e *Edge) Root() Hash {
 	return h
 }
 
+// Includes reports whether an inclusion proof puts a leaf in the edge's tree. The proof may be for any tree that
+// extends this one, since all of those have the complete subtree that the leaf is in.
+func (e *Edge) Includes(index uint64, leaf Hash, proof []Hash) bool {
+	level := bits.Len64(index^e.size) - 1
+	if index >= e.size || len(proof) < level {
+		return false
+	}
+	for i, sibling := range proof[:level] {
+		if index>>i&1 == 0 {
+			leaf = Node(leaf, sibling)
+		} else {
+			leaf = Node(sibling, leaf)
+		}
+	}
+	return leaf == e.nodes[level]
+}
+
 // EdgeHashes returns the hashes of the complete subtrees that make up the first size entries of t, largest first.
 func EdgeHashes(t Tree, size uint64) (hashes []Hash, _ error) {
 	for _, s := range completeSubtrees(size) {

@@ -24,6 +24,9 @@ const questionsPerAddress = logindex.MostQuestions / 4
 // verdictBytesPerLookup is how many bytes of verdicts' lists in a reply count as one lookup.
 const verdictBytesPerLookup = 256
 
+// formatBinary asks for a page without verdicts, at under half the bytes.
+const formatBinary = "binary"
+
 var errUnsearched = failure(api.CodeNotFound, "this server cannot search all of its log yet, since it is still fetching or mending that; ask another, or try later")
 
 func (s *Server) history(ctx *fasthttp.RequestCtx) error {
@@ -31,6 +34,7 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
+	format := string(ctx.QueryArgs().Peek("format")) // others have always given JSON
 	v, err := s.atLeastMin(ctx)
 	if err != nil {
 		return err
@@ -84,7 +88,12 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 			return errRate
 		}
 		v.markDoubts(ctx)
-		return writeJSON(ctx, page)
+		if format != formatBinary {
+			return writeJSON(ctx, page)
+		}
+		ctx.SetContentType(typeBinary)
+		ctx.SetBody(page.Binary())
+		return nil
 	})
 }
 

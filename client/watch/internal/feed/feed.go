@@ -68,6 +68,8 @@ type Feed struct {
 	cosignersPause time.Duration
 	// books are the recoveries' verdicts, by epoch.
 	books map[uint64]*book
+	// extract, unless nil, stands in for the entries of a base, until the feed is past them.
+	extract *extract
 }
 
 // New returns a feed at the log's start, which will read at least as far as the client has seen.
@@ -165,7 +167,7 @@ func (f *Feed) isLater(o offer) bool {
 
 func (f *Feed) follow(o offer) {
 	if slices.ContainsFunc(o.chain.Records(f.Chain().Current().Number), (*trust.Record).GivesUp) {
-		f.reader.edge, f.required = nil, o.head // the branch read so far may be gone
+		f.reader.edge, f.extract, f.required = nil, nil, o.head // the branch read so far may be gone
 	}
 	f.reader.chain = o.chain
 }
@@ -173,7 +175,11 @@ func (f *Feed) follow(o offer) {
 // Read returns the entries that the sieve keeps, from first on. It stops at end or sooner, and returns where. It
 // fails unless what it read is in the checkpoint's tree, and so is all that it had read before, if that ended at first.
 func (f *Feed) Read(ctx context.Context, sieve filter.Sieve, first, end uint64, head *trust.Verified) (kept []Entry, next uint64, err error) {
-	if first != f.reader.next {
+	if f.extract != nil && first < f.extract.size {
+		kept, next = f.extract.read(sieve, first, end)
+		return kept, next, nil
+	}
+	if f.extract = nil; first != f.reader.next {
 		f.reader.next, f.reader.edge = first, nil
 	}
 	if f.reader.edge == nil || first < end || head.Tree != f.proven {
@@ -193,6 +199,11 @@ func (f *Feed) Read(ctx context.Context, sieve filter.Sieve, first, end uint64, 
 		f.reader, kept = won.reader, won.kept
 	}
 	return kept, f.reader.next, nil
+}
+
+func (f *Feed) isLost(index uint64) bool {
+	hole, lost := f.Chain().HoleFrom(index)
+	return lost && hole.First <= index
 }
 
 // Reread is Read for entries that the feed has passed. It keeps its place.

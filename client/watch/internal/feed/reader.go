@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/store/archive/tiles"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -25,7 +27,21 @@ const (
 type Entry struct {
 	Index uint64
 	Bytes []byte
+	// carried says that it is a change from a base's carry, which has its signers in place of the signatures.
+	carried bool
+	signers []sig.PublicKey
 }
+
+// Read parses the entry.
+func (e Entry) Read() *filter.Entry {
+	read := filter.Read(e.Index, e.Bytes)
+	if e.carried {
+		read.Signers = func() []sig.PublicKey { return e.signers }
+	}
+	return read
+}
+
+func (e Entry) compare(other Entry) int { return cmp.Compare(e.Index, other.Index) }
 
 // A reader is a place in the log. It replaces what it points to and never changes
 // that, so a copy for each mirror can read on by itself.
@@ -64,7 +80,7 @@ func (r *reader) read(ctx context.Context, mirror string, sieve filter.Sieve, st
 	size := 0
 	see := func(index uint64, logged []byte, about *filter.About) {
 		if sieve.Keeps(about) {
-			kept, size = append(kept, Entry{index, slices.Clone(logged)}), size+len(logged)
+			kept, size = append(kept, Entry{Index: index, Bytes: slices.Clone(logged)}), size+len(logged)
 		}
 	}
 	chunks, describer := r.newChunkReader(mirror, log, &sieve, stop), sieve.Describer()

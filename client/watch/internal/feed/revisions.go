@@ -143,7 +143,7 @@ func (r *Revisions) Touching(ctx context.Context, holder entry.HolderID, numbers
 
 // each shows visit those of some entries whose verdicts are news, until it returns false.
 func (r *Revisions) each(ctx context.Context, indexes []uint64, visit func(history.Item) bool) error {
-	indexes = slices.DeleteFunc(slices.Clone(indexes), func(index uint64) bool { return index >= r.record.Head.Size || r.isLost(index) })
+	indexes = slices.DeleteFunc(slices.Clone(indexes), func(index uint64) bool { return index >= r.record.Head.Size || r.feed.isLost(index) })
 	for len(indexes) > 0 {
 		items, err := r.book.items(ctx, indexes)
 		if err != nil {
@@ -165,11 +165,6 @@ func (r *Revisions) each(ctx context.Context, indexes []uint64, visit func(histo
 		}
 	}
 	return nil
-}
-
-func (r *Revisions) isLost(index uint64) bool {
-	hole, lost := r.feed.Chain().HoleFrom(index)
-	return lost && hole.First <= index
 }
 
 // earlierVerdicts returns what the recovery before had made of some entries. If nobody has its verdicts, all are news.
@@ -205,7 +200,7 @@ func (r *Revisions) earlierVerdicts(ctx context.Context, items []history.Item) (
 func (r *Revisions) Causes(ctx context.Context, v *verdict.Verdict, own bool) ([]history.Item, error) {
 	causes, err := history.FindCauses(v, func(index uint64) (*history.Item, error) {
 		spent := r.othersCauses >= MaxOthersCauses || r.othersCausesBytes > maxOthersCausesBytes
-		if r.traced[index] != nil || r.isLost(index) || !own && spent {
+		if r.traced[index] != nil || r.feed.isLost(index) || !own && spent {
 			return r.traced[index], nil
 		}
 		items, err := r.book.items(ctx, []uint64{index})

@@ -81,18 +81,18 @@ func (m *Mark) Shown() bool { return m.Change != nil }
 type Entry struct {
 	Index uint64
 	bytes []byte
-	// change is nil unless it is a well-formed one.
-	change  *entry.Change
+	// Change is nil unless it is a well-formed one. Signers then returns the keys whose signatures hold.
+	Change  *entry.Change
+	Signers func() []sig.PublicKey
 	parties []entry.HolderID
-	signers func() []sig.PublicKey
 }
 
 // Read parses an entry. Its signatures are checked only if some filter shows it.
 func Read(index uint64, logged []byte) *Entry {
 	e := &Entry{Index: index, bytes: logged}
 	if change, err := entry.ParseChange(logged); err == nil {
-		e.change, e.parties = change, change.Parties()
-		e.signers = sync.OnceValue(func() []sig.PublicKey { return signers.Of(change) })
+		e.Change, e.parties = change, change.Parties()
+		e.Signers = sync.OnceValue(func() []sig.PublicKey { return signers.Of(change) })
 	}
 	return e
 }
@@ -106,14 +106,14 @@ func (f *Filter) Look(epochs []rules.Epoch, e *Entry) *Mark {
 		m.contacts.Demand.Need = max(m.contacts.Demand.Need, demand)
 		return m
 	}
-	if e.change == nil {
+	if e.Change == nil {
 		return nil
 	}
 	if slices.Contains(e.parties, f.Holder) {
 		return f.markNamed(epochs, e)
 	}
-	if doubt := f.touched(e.change); doubt != "" {
-		return &Mark{Change: e.change, Signers: e.signers(), Doubt: doubt}
+	if doubt := f.touched(e.Change); doubt != "" {
+		return &Mark{Change: e.Change, Signers: e.Signers(), Doubt: doubt}
 	}
 	return nil
 }
@@ -175,8 +175,8 @@ func (f *Filter) touched(change *entry.Change) Doubt {
 }
 
 func (f *Filter) markNamed(epochs []rules.Epoch, e *Entry) *Mark {
-	change := e.change
-	m := &Mark{Change: change, Signers: e.signers()}
+	change := e.Change
+	m := &Mark{Change: change, Signers: e.Signers()}
 	s, c := newStep(epochs, e.Index, change, m.Signers), &f.Contacts
 	enrolment, isEnrolment := change.Op.(*entry.Enrol)
 	if code := change.Op.Code(); BearsOnContacts(change.Op) || code == entry.CodeSetDetails || code == entry.CodeSetFields {
@@ -232,6 +232,17 @@ func moved(op entry.Op) (number.Range, bool) {
 // Moves reports whether op would change who holds some numbers.
 func Moves(op entry.Op) bool {
 	return op.Code() == entry.CodeTransfer || op.Code() == entry.CodeAddNumbers
+}
+
+// PartsThatStand returns those of the numbers that a change moves, given the verdict on it, or nil.
+func PartsThatStand(r number.Range, v *verdict.Verdict) []number.Range {
+	switch {
+	case v == nil:
+		return []number.Range{r}
+	case v.Partly():
+		return r.Without(v.Skipped)
+	}
+	return nil
 }
 
 // imported returns the holdings that a chunk of the import gives to some holders, and the highest demand that it gives any.

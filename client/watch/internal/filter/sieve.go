@@ -29,6 +29,9 @@ func NewSieve(filters ...*Filter) Sieve {
 // Clone returns a sieve with a future of its own.
 func (s Sieve) Clone() Sieve { return Sieve{s.holders, slices.Clone(s.numbers)} }
 
+// Numbers returns those at which it now keeps any change.
+func (s Sieve) Numbers() Numbers { return s.numbers }
+
 // About is what an entry is about.
 type About struct {
 	// numbers has no family if the entry has none.

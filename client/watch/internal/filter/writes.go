@@ -84,6 +84,6 @@ func (w *Writes) clone() Writes { return Writes{w.From, maps.Clone(w.stamps), w.
 // Recall adds an entry before Writes.From to them. Lower that once they have every entry in between.
 func (f *Filter) Recall(epochs []rules.Epoch, e *Entry) {
 	if slices.Contains(e.parties, f.Holder) {
-		f.Writes.take(e.change.Op, newStep(epochs, e.Index, e.change, e.signers()).leaves)
+		f.Writes.take(e.Change.Op, newStep(epochs, e.Index, e.Change, e.Signers()).leaves)
 	}
 }

@@ -1,7 +1,6 @@
 package logindex
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,16 +13,12 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/trust"
 )
 
 // Path is where a mirror searches its log for a replica. docs/mirror.md has the format.
 const Path = "/archive/history/v1"
-
-// maxAnswer is above the most that a page's entries and proofs take.
-const maxAnswer = 4 << 20
 
 // A question is a Request about one tree. A mirror on another branch must refuse
 // it, since to find nothing there would pass for an answer.
@@ -93,7 +88,7 @@ func (x *Index) answer(chain *trust.Chain, q question) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return encodeAnswer(page), nil
+	return page.Binary(), nil
 }
 
 func (x *Index) checkTree(chain *trust.Chain, q question) error {
@@ -103,35 +98,20 @@ func (x *Index) checkTree(chain *trust.Chain, q question) error {
 	return nil
 }
 
-func encodeAnswer(page *history.Page) []byte {
-	b := binary.AppendUvarint(binary.AppendUvarint(nil, page.Next), uint64(len(page.Entries)))
-	for _, l := range page.Entries {
-		b = append(codec.AppendBytes(binary.AppendUvarint(b, l.Index), l.Entry), byte(len(l.Proof)))
-		for _, h := range l.Proof {
-			b = append(b, h[:]...)
-		}
-	}
-	return b
-}
-
 // checkAnswer returns a mirror's page, if each entry is proven and is about the subject.
 func (q question) checkAnswer(reply []byte) (*history.Page, error) {
-	r := codec.NewReader(reply)
-	page := &history.Page{Next: r.Uint()}
-	count := r.Uint()
-	if page.Next >= q.Before || count > uint64(q.Limit) {
-		return nil, fmt.Errorf("it gave %d entries down to %d, for a page of %d below %d", count, page.Next, q.Limit, q.Before)
+	page, err := history.ParseBinary(reply)
+	if err != nil {
+		return nil, err
+	}
+	if page.Next >= q.Before || len(page.Entries) > q.Limit {
+		return nil, fmt.Errorf("it gave %d entries down to %d, for a page of %d below %d", len(page.Entries), page.Next, q.Limit, q.Before)
 	}
 	var scanner history.Scanner
-	for range count {
-		l := history.Logged{Index: r.Uint(), Entry: r.Bytes()}
-		for range r.Byte() {
-			l.Proof = append(l.Proof, merkle.Hash(r.Hash()))
-		}
+	for _, l := range page.Entries {
 		if l.Index >= q.Before || q.tree.Includes(l.Index, l.Entry, l.Proof) != nil || !scanner.Concerns(l.Entry, q.Subject) {
 			return nil, fmt.Errorf("what it gave as entry %d is not in that history", l.Index)
 		}
-		page.Entries = append(page.Entries, l)
 	}
-	return page, r.Finish()
+	return page, nil
 }

@@ -135,7 +135,7 @@ func (m *mirrors) ask(ctx context.Context, q question) (page *history.Page, _ er
 }
 
 func (q question) askOne(ctx context.Context, mirror *archive.Remote) (*history.Page, error) {
-	reply, err := mirror.Get(ctx, q.target(), maxAnswer)
+	reply, err := mirror.Get(ctx, q.target(), history.MaxBinaryBytes)
 	if err != nil {
 		return nil, err
 	}

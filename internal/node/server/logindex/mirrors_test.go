@@ -86,7 +86,7 @@ func (r *recovered) lying(alter func(question, *history.Page)) http.Handler {
 			return
 		}
 		alter(q, page)
-		_, _ = w.Write(encodeAnswer(page))
+		_, _ = w.Write(page.Binary())
 	})
 }
 
@@ -269,7 +269,7 @@ func TestAPageEndsWhereAQuorumOfMirrorsHasLooked(t *testing.T) {
 func FuzzAMirrorsAnswerInventsNothing(f *testing.F) {
 	entries := [][]byte{edit(0)}
 	q := question{Request{history.Subject{Holder: entry.HolderID{0, 1}}, 1, 5}, 1, checkpoint.Tree{Size: 1, Root: logtest.Root(entries)}}
-	f.Add(encodeAnswer(&history.Page{Entries: []history.Logged{{Entry: entries[0]}}}))
+	f.Add((&history.Page{Entries: []history.Logged{{Entry: entries[0]}}}).Binary())
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		page, err := q.checkAnswer(reply)
 		if err == nil && slices.ContainsFunc(page.Entries, func(l history.Logged) bool { return l.Index != 0 || !slices.Equal(l.Entry, entries[0]) }) {
