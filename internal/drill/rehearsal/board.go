@@ -32,6 +32,8 @@ type BoardResult struct {
 	Base      uint64           `json:"base"`
 	StartedAt []uint64         `json:"checks_started_at"`
 	Updates   load.EditsResult `json:"updates"`
+	// HistoryEvents is how many the bystander's and then the victim's whole history had.
+	HistoryEvents []int `json:"history_events"`
 
 	// The faults' seconds count from the start of the clock.
 	FalseReplies int64   `json:"false_replies"`

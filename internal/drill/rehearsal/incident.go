@@ -198,9 +198,12 @@ func (in *incident) perform(ctx context.Context) (err error) {
 		return err
 	}
 	// The replicas are stopped as soon as may be, since each copies the whole log.
-	in.result.Afterwards, err = in.follow(ctx, []step{
-		{name: "watch", do: in.watch}, {name: "look up the disputed blocks", do: in.checkAndStopReplicas}, {name: "documents", do: in.awaitCommands},
-	})
+	afterwards := []step{{name: "watch", do: in.watch}}
+	if in.board != nil {
+		afterwards = append(afterwards, in.board.historySteps()...)
+	}
+	in.result.Afterwards, err = in.follow(ctx, append(afterwards,
+		step{name: "look up the disputed blocks", do: in.checkAndStopReplicas}, step{name: "documents", do: in.awaitCommands}))
 	if err == nil && in.board != nil {
 		err = in.board.finish(ctx)
 	}
