@@ -300,6 +300,7 @@ func (s *scene) rewriting(from string, edit func(*history.Page)) string {
 }
 
 func TestNoOtherEntryMakesUpForOneThatIsLeftOut(t *testing.T) {
+	testenv.Slow(t)
 	s := newSceneOn(t, servertest.NewUnder(t, rules.PutVersion-1), new(mirror))
 	sale := s.size()
 	s.Do(s.sale("10.1.5.0/24"), deal...)
@@ -369,6 +370,7 @@ func TestAWatchRestsOnlyOnABaseThatCounts(t *testing.T) {
 }
 
 func TestVouchesDoNotCountBesideAnOldCheckpoint(t *testing.T) {
+	testenv.Slow(t)
 	s, _, _, _ := sold(t)
 	s.Clock = func() time.Time { return time.Now().Add(-2 * trust.NewestFor) }
 	s.Pad(1)

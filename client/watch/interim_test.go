@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian.example/cadastre/api"
@@ -182,5 +183,20 @@ func TestAnInterimWaitsForWithheldHistoriesOnlyOnce(t *testing.T) {
 	}
 	if _, waitedAgain := asked.Load(s.thief); waitedAgain {
 		t.Error("the sale waited for the second history too")
+	}
+}
+
+func TestTheInterimWaitsForABaseButNotForEver(t *testing.T) {
+	c := newScene(t).client
+	for reading, want := range map[time.Duration]time.Duration{0: interimAfter, 5 * time.Second: 4 * interimAfter, time.Hour: historyPatience} {
+		synctest.Test(t, func(t *testing.T) {
+			b := &beginning{starter: starter{client: c, historyPatience: historyPatience, abridging: new(abridging)}}
+			b.abridging.underWay.Store(reading > 0)
+			defer time.AfterFunc(reading, func() { b.abridging.underWay.Store(false) }).Stop()
+			began := time.Now()
+			if !(&interim{options: new(Options)}).isWanted(t.Context(), b) || time.Since(began) != want {
+				t.Errorf("with a base that takes %s, it began after %s", reading, time.Since(began))
+			}
+		})
 	}
 }

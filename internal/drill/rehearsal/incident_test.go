@@ -89,6 +89,9 @@ func TestTheBoardsIncidentEndsRightThroughItsFaultsAndUpdates(t *testing.T) {
 	if r.Base == 0 || !slices.Equal(r.StartedAt, []uint64{r.Base, r.Base, r.Base}) || r.Sitting == 0 || r.Sitter.Pulled == 0 {
 		t.Errorf("a check did not start at the base, or no sitting was timed: %+v", *r.BoardResult)
 	}
+	if len(r.HistoryEvents) != 2 || slices.Min(r.HistoryEvents) < 2 {
+		t.Errorf("the members' histories had %v events", r.HistoryEvents)
+	}
 	for _, row := range r.Timesheet {
 		sum := row.Computing + row.Transferring + row.OnDisk
 		for _, seconds := range row.Waiting {

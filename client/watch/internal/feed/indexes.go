@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,10 +23,12 @@ import (
 const (
 	// pageSlack is how long a replica may be silent.
 	pageSlack = 10 * time.Second
-	// A replica that drags is left once it has taken answerWithin, and these for each entry that it gave or passed over.
+	// A replica is left once it has wasted answerWithin. It is allowed these for each entry that it gave or passed over.
 	perEntryGiven, perEntryPassed = 20 * time.Millisecond, time.Microsecond
-	// busyPause is the least wait after a replica has said that it is busy.
-	busyPause = 100 * time.Millisecond
+	// perFailure counts against one that fails, and does not just say that it is busy.
+	perFailure = answerWithin / 3
+	// leastPause follows either.
+	leastPause = 100 * time.Millisecond
 	// firstPage is how many entries are asked for at first. It doubles, so a search that ends mid-history fetches few beyond its end.
 	firstPage = 8
 )
@@ -58,37 +61,35 @@ func (x indexes) at(replicas ...string) *indexes {
 
 // walk gives take what a search finds, the newest first, until that returns false. Where a replica fails, the next goes on.
 func (x *indexes) walk(ctx context.Context, s search, take func(Entry) bool) error {
-	limit, due := min(max(s.expected, firstPage), history.MaxLimit), time.Now().Add(answerWithin)
+	limit := min(max(s.expected, firstPage), history.MaxLimit)
+	wasted := map[string]time.Duration{}
 	for s.end > s.first {
 		if len(x.replicas) == 0 {
 			return errors.Join(fmt.Errorf("no replica gave the history of %s", s.subject), x.failures)
 		}
-		replica := x.replicas[0]
+		replica, began := x.replicas[0], time.Now()
 		page, err := x.page(ctx, replica, s, limit)
-		status := fetch.StatusOf(err)
-		switch isLate := time.Now().After(due); {
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case !isLate && (status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable):
-			x.replicas = append(x.replicas[1:], replica)
-			sleep.For(ctx, busyPause+rand.N(4*busyPause))
-			continue
-		case err == nil && isLate:
-			err = errors.New("it is too slow")
-		}
 		if err != nil {
-			x.replicas, x.failures = x.replicas[1:], errors.Join(x.failures, fmt.Errorf("%s: %w", replica, err))
-			due = time.Now().Add(answerWithin)
-			continue
-		}
-		for _, l := range page.Entries {
-			if l.Index >= s.first && !take(Entry{Index: l.Index, Bytes: slices.Clone(l.Entry)}) {
-				return nil
+			if status := fetch.StatusOf(err); status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable {
+				wasted[replica] += perFailure
+			}
+			if x.replicas = append(x.replicas[1:], replica); !sleep.For(ctx, leastPause+rand.N(4*leastPause)) {
+				return ctx.Err()
+			}
+		} else {
+			for _, l := range page.Entries {
+				if l.Index >= s.first && !take(Entry{Index: l.Index, Bytes: slices.Clone(l.Entry)}) {
+					return nil
+				}
+			}
+			wasted[replica] -= time.Duration(len(page.Entries))*perEntryGiven + time.Duration(s.end-page.Next)*perEntryPassed
+			if s.end = page.Next; uint64(len(page.Entries)) == limit {
+				limit = min(2*limit, history.MaxLimit)
 			}
 		}
-		due = due.Add(time.Duration(len(page.Entries))*perEntryGiven + time.Duration(s.end-page.Next)*perEntryPassed)
-		if s.end = page.Next; uint64(len(page.Entries)) == limit {
-			limit = min(2*limit, history.MaxLimit)
+		if wasted[replica] += time.Since(began); wasted[replica] > answerWithin {
+			x.replicas = slices.DeleteFunc(x.replicas, func(url string) bool { return url == replica })
+			x.failures = errors.Join(x.failures, fmt.Errorf("%s: %w", replica, cmp.Or(err, errors.New("it is too slow"))))
 		}
 	}
 	return nil
