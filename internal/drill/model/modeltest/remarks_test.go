@@ -48,10 +48,12 @@ func claimingHistory(seed uint64) *History {
 	s.do(&entry.AddNumbers{Range: theirRange(numbers(4, 5))}, registrar)
 	other := s.do(&entry.Enrol{Fields: entry.Fields{}.With("handle", "h"), Setup: everyRole(own), LastResort: true}, own, registrar).ID
 	holders, x := []entry.Hash{entry.Hash(imported), other, entry.Pool}, lax{dice: d}
+	// Every other history has no records, so that choices of a country often meet transfers.
+	rolls := []int{100, 27}[seed%2]
 	for i := range 200 {
 		var op entry.Op
 		keys := oneOf(d, []model.Key{own}, []model.Key{own}, []model.Key{own}, []model.Key{own}, []model.Key{own, registrar}, []model.Key{own, trusteeKeys[0]})
-		switch roll := d.IntN(100); {
+		switch roll := d.IntN(rolls); {
 		case roll < 15:
 			op = &entry.SetFields{Holder: pick(d, holders), Fields: entry.Fields{}.With("country", oneOf(d, "", "NL", "nl", "DE"))}
 		case roll < 27:
@@ -74,6 +76,9 @@ func claimingHistory(seed uint64) *History {
 		}
 		c := s.draft(op)
 		c.Stamp.Seen -= min(s.Size, oneOf(d, 0, 0, d.Uint64N(30)))
+		if op.Code() == model.Move {
+			c.Stamp.Seen = s.Size - min(s.Size, d.Uint64N(12))
+		}
 		s.log(signed(c, keys))
 		if i == 60 && seed%3 == 2 {
 			s.recover(registrar, rules.Ruling{})
