@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -79,13 +80,17 @@ type abridging struct {
 	spared atomic.Uint64
 }
 
-// abridge has a feed take what it can from a base of at most some size. If that fails, the feed reads the whole log, which costs only time.
-func (a *abridging) abridge(ctx context.Context, source *feed.Feed, options *Options, most uint64, interests []feed.Interest) {
-	if options.WholeLog || len(interests) == 0 {
-		return
+// begin returns the bases of at most some size that a feed may use.
+func (a *abridging) begin(ctx context.Context, source *feed.Feed, options *Options, most uint64) (vouched []trust.SignedBase) {
+	if !options.WholeLog {
+		vouched = source.Vouched(ctx, most)
 	}
-	vouched := source.Vouched(ctx, most)
 	a.underWay.Store(len(vouched) > 0)
+	return vouched
+}
+
+// finish has the feed take what it can from one of those. If that fails, the feed reads the whole log, which costs only time.
+func (a *abridging) finish(ctx context.Context, source *feed.Feed, options *Options, vouched []trust.SignedBase, interests []feed.Interest) {
 	defer a.underWay.Store(false)
 	found, err := source.Abridge(ctx, vouched, interests)
 	if err != nil && ctx.Err() == nil {
@@ -121,7 +126,9 @@ func (w *watcher) abridge(ctx context.Context) {
 			}
 		}})
 	}
-	new(abridging).abridge(ctx, w.feed, w.options, most, interests)
+	if a := new(abridging); len(interests) > 0 {
+		a.finish(ctx, w.feed, w.options, a.begin(ctx, w.feed, w.options, most), interests)
+	}
 }
 
 // interestsOfPasts asks for others' changes only where a first watch would print them: after the last recovery, at numbers not signed away.

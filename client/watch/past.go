@@ -133,11 +133,13 @@ func (s *starter) readLog(ctx context.Context, pasts map[entry.HolderID]*past) e
 	defer cancel()
 	head, source := s.client.Head(), s.newFeed()
 	defer source.Close()
+	vouched := s.abridging.begin(ctx, source, s.options, head.Tree.Size)
 	setAside, err := setAsideOf(ctx, source, pasts)
 	if err != nil {
+		s.abridging.underWay.Store(false)
 		return err
 	}
-	s.abridging.abridge(ctx, source, s.options, head.Tree.Size, interestsOfPasts(pasts, setAside))
+	s.abridging.finish(ctx, source, s.options, vouched, interestsOfPasts(pasts, setAside))
 	for next, failures := uint64(1), 0; next < head.Tree.Size; {
 		var entries []feed.Entry
 		if entries, next, err = source.Read(ctx, sieveOf(pasts), next, head.Tree.Size, head.Verified); err == nil {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
+
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/store/archive"
@@ -184,7 +186,9 @@ func checkItems(chain *trust.Chain, indexes []uint64, shown []history.Logged) (i
 func get(ctx context.Context, client *http.Client, url string, limit int64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	body, err := fetch.Open(ctx, client, url)
+	inflating := *client
+	inflating.Transport = gzhttp.Transport(client.Transport)
+	body, err := fetch.Open(ctx, &inflating, url)
 	if err == nil {
 		defer body.Close()
 		return io.ReadAll(io.LimitReader(body, limit)) // one that is cut short proves nothing

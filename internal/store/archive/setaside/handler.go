@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
+
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/trust"
@@ -48,7 +50,8 @@ type handler struct {
 func Handler(node Node) http.Handler {
 	h, mux := &handler{Node: node}, http.NewServeMux()
 	mux.HandleFunc("GET "+Path+"{epoch}/index", h.serveIndex)
-	mux.HandleFunc("GET "+Path+"{epoch}/entries", h.serveEntries)
+	// Entries that lie close together share most of their proofs.
+	mux.Handle("GET "+Path+"{epoch}/entries", gzhttp.GzipHandler(http.HandlerFunc(h.serveEntries)))
 	return mux
 }
 
