@@ -313,8 +313,10 @@ func (in *incident) pulled() map[string]uint64 {
 }
 
 // awaitCommands returns once all have ended, and so the report on documents is final.
-func (in *incident) awaitCommands(context.Context) (err error) {
-	for _, p := range in.readers() {
+func (in *incident) awaitCommands(context.Context) error { return awaitCommands(in.readers()) }
+
+func awaitCommands(parties []*party) (err error) {
+	for _, p := range parties {
 		if p.waiting != nil {
 			<-p.waiting.ended
 			err = errors.Join(err, p.waiting.err)

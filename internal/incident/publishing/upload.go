@@ -115,6 +115,7 @@ func mayPass(err error) bool {
 func (u *upload) sendSome(ctx context.Context, to receiver, lacking []bases.Piece) (sent bool, _ error) {
 	senders, ctx := errgroup.WithContext(ctx)
 	free := make(chan struct{}, atOnce)
+	slices.Reverse(lacking) // The count and the carry go first, since a member needs no more.
 	for range batch {
 		free <- struct{}{} // A piece is claimed only once it can go.
 		i := slices.IndexFunc(lacking, u.claim)
