@@ -51,5 +51,8 @@ Single runs on 4 cores of a busy machine. The history is `generate --changes 255
 |---|---|---|---|---|
 | First, on loopback | 95 s | 188 s | 3.9 GB | 7.8 GB, of which 2.4 are pieces |
 | Second | 58 s | 184 s | 3.8 GB | The same |
+| Third, at 15 Mbit/s and 300 ms | 51 min | 849 s | 3.5 GB | The same |
+
+The third pulled 3.37 GB in 30 minutes, and sent 2.21 GB in 21. The three mirrors then had 2.1 GiB each, so a piece crossed the link about once. Each base adds 5.2 minutes, so a sitting that completes six, with no monitor to share the upload, would pass the hour.
 
 With 3 replicas, 7 witnesses and 3 mirrors on the same 8 cores, 120 connections sent the mirrors 500 false signatures a call. That takes one core at each. At 200 updates a second, p99 went from 249, 245 and 239 ms to 272, 264 and 260, in alternate runs, and no update failed.

@@ -160,7 +160,7 @@ func deliver(cmd *cobra.Command, log *progress.Log, mirrors publishing.Mirrors, 
 		return d, needs.Vouches, command.Unfinished(fmt.Sprintf("the vouches are published, but not all pieces: %v. Finish with %s", err, publishCommand(cmd, dir)))
 	}
 	if len(d.Wanted) > 0 {
-		log.Printf("WARNING: no check can start from the vouched base at entry %s until the mirrors have its pieces. "+
+		log.Printf("WARNING: no check can start from a vouched base (at %s) until the mirrors have its pieces. "+
 			"A monitor sends them, and so does `cadastre bases publish --dir DIR` with the directory of a trustee who signed it", sizesInWords(d.Wanted))
 	}
 	return d, needs.Vouches, nil
@@ -168,7 +168,7 @@ func deliver(cmd *cobra.Command, log *progress.Log, mirrors publishing.Mirrors, 
 
 func (d delivery) writeUploaded(w io.Writer) {
 	if len(d.Uploaded) > 0 {
-		fmt.Fprintf(w, "The mirrors now have the pieces of the base at entry %s.\n", sizesInWords(d.Uploaded))
+		fmt.Fprintf(w, "The mirrors now have the pieces of each base at: %s.\n", sizesInWords(d.Uploaded))
 	}
 }
 
@@ -177,7 +177,7 @@ func sizesInWords(ids []trust.BaseID) string {
 	for _, id := range ids {
 		sizes = append(sizes, fmt.Sprint(id.Size))
 	}
-	return strings.Join(sizes, ", or ")
+	return strings.Join(sizes, ", ")
 }
 
 func publishCommand(cmd *cobra.Command, dir string, folder ...string) string {
