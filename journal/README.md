@@ -62,6 +62,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The third version of the record](record-v3.md)
 - [Sittings, and how a base reaches the mirrors](sittings.md)
 - [What a vouch is, and when it counts](vouches.md)
+- [A second verifier of bases](bases-model.md)
 
 ## Audit and recovery
 

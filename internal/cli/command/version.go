@@ -8,7 +8,7 @@ import (
 
 // release is in the source so that every kind of build knows it, with or without
 // tags. The Makefile reads this line.
-const release = "0.15.0"
+const release = "0.16.0"
 
 // commit is set by the Makefile, since a build may have VCS stamping turned off.
 var commit string
