@@ -29,11 +29,11 @@ type Uploads struct {
 // NewUploads returns Uploads with room for so many bytes.
 func NewUploads(room int) *Uploads { return &Uploads{room: room} }
 
-// Charge charges each POST's body until next returns. If the body is dropped, the
+// Charge charges each request's body until next returns. If the body is dropped, the
 // request's context ends too, so that it does not wait for a turn uncharged.
 func (u *Uploads) Charge(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodPost {
+		if r.Method == http.MethodGet || r.Method == http.MethodHead { // whose bodies nobody reads
 			next.ServeHTTP(w, r)
 			return
 		}

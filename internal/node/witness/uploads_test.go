@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -93,5 +94,16 @@ func TestSmallUploadOutlivesJunkFromItsOwnAddress(t *testing.T) {
 	}
 	if order.dropped || other.dropped || all.held() > all.room {
 		t.Fatalf("%d bytes are held; dropped: the small upload %v, the other host's %v", all.held(), order.dropped, other.dropped)
+	}
+}
+
+func TestABodyIsChargedWhateverItsMethod(t *testing.T) {
+	for _, method := range []string{http.MethodPost, http.MethodPut, http.MethodPatch} {
+		var err error
+		read := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, err = io.ReadAll(r.Body) })
+		NewUploads(10).Charge(read).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(method, "/", strings.NewReader("over ten bytes")))
+		if !errors.Is(err, ErrCrowdedOut) {
+			t.Errorf("a %s that is larger than the room: %v", method, err)
+		}
 	}
 }
