@@ -78,6 +78,17 @@ func (p *Plan) WantsChangeover(chain *trust.Chain) bool {
 	return chain.Current().Record.Version() < 3 && (p.NewestRecord || slices.ContainsFunc(p.vouched(chain), isKept))
 }
 
+// WarnOfChangeover says that the record after the chain's newest will be the first of its version, which is 2 or 3.
+// An earlier release signs the fence without a word, so this must be said before that.
+func WarnOfChangeover(log *progress.Log, chain *trust.Chain, version int) {
+	release := "0.8.0"
+	if version == 3 {
+		release = "0.16.0"
+	}
+	log.Printf("epoch %d: its record is of version %d, which programs of releases before %s cannot read. "+
+		"Trustees must upgrade BEFORE they sign the fence, and members' programs STOP until they are upgraded", chain.Current().Number+1, version, release)
+}
+
 // NoteReaders records whether the cosigners of the next epoch, which has this config, read version 3.
 func (p *Plan) NoteReaders(next *trust.Config, readV3 bool) {
 	if p.Readers = (trust.Hash{}); readV3 {

@@ -68,4 +68,10 @@ func TestNoDraftLaundersABase(t *testing.T) {
 			t.Errorf("a trustee is not told what is listed and what is dropped:\n%s", text)
 		}
 	}
+
+	r = draft(first, 9, tt.Vouch(first, 4, 2, 3, 4))
+	r.Bases, r.Edge = nil, nil
+	if review, err = ceremony.NewReview(r, first); err != nil || !strings.Contains(review.String(), "at entry 4: a record of version 2 lists none") {
+		t.Errorf("a trustee is not told why a record of version 2 drops a base: %v\n%v", err, review)
+	}
 }

@@ -230,6 +230,8 @@ func droppedBases(closing *trust.Chain, r *trust.Record) (lines []string) {
 		why := "thinned out, or left out by the drafter"
 		if !slices.ContainsFunc(may, same) {
 			why = "the record reaches it, ends before it, or rules a signer's key stolen"
+		} else if r.Version() < 3 {
+			why = "a record of version 2 lists none"
 		}
 		lines = append(lines, fmt.Sprintf("- Base:            %s  at entry %d: %s", b.Digest, b.Size, why))
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/internal/drill/history"
@@ -75,7 +76,15 @@ func TestARecoveryCarriesOnTheTrueBasesThatItGatheredBeforeItsFence(t *testing.T
 		t.Fatalf("a mistyped digest, with %d fenced: %v", s.fenced(), err)
 	}
 	s.options.DropBases, s.options.Signatures.AtHand = baselist.Drop{"none"}, nil
-	s.signApart(s.waiting(recovery.FenceFile, 0), 0, 1, 2)
+	var warned atomic.Bool
+	s.onLog(func(line string) {
+		warned.CompareAndSwap(false, strings.Contains(line, "must upgrade BEFORE they sign the fence"))
+	})
+	fence := s.waiting(recovery.FenceFile, 0)
+	if !warned.Load() {
+		t.Error("nobody is told that a trustee on an earlier release can sign the fence, and then not the record")
+	}
+	s.signApart(fence, 0, 1, 2)
 	if draft := must(trust.ParseRecord(s.waiting(recovery.RecordFile, 0))); !slices.Equal(listed(draft), truths) {
 		t.Fatalf("the draft lists %v", listed(draft))
 	}

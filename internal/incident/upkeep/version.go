@@ -47,9 +47,9 @@ func (j *Job) checkVersionIsKnown(ctx context.Context, version int, roll *cosign
 	if j.Chain.Current().Record.Version() >= version {
 		return nil
 	}
-	lines, release := trust.LinesV2, "0.8.0"
+	lines := trust.LinesV2
 	if version == 3 {
-		lines, release = trust.LinesV3, "0.16.0"
+		lines = trust.LinesV3
 	}
 	needs := fmt.Sprintf("nothing was fenced, since the next record is of version %d", version)
 	if err := j.Replica.AllKnowLines(ctx, lines); err != nil {
@@ -58,7 +58,6 @@ func (j *Job) checkVersionIsKnown(ctx context.Context, version int, roll *cosign
 	if behind := roll.NotKnowing(lines, cosigners.RollPatience); behind != nil {
 		return fmt.Errorf("%s, and these are silent or not upgraded: %.400s. Start or upgrade them, or leave them out with --roster", needs, strings.Join(behind, ", "))
 	}
-	j.Log.Printf("epoch %d: its record is of version %d, which programs of releases before %s cannot read. "+
-		"Trustees must upgrade BEFORE they sign the fence, and members' programs STOP until they are upgraded", j.Chain.Current().Number+1, version, release)
+	baselist.WarnOfChangeover(j.Log, j.Chain, version)
 	return nil
 }
