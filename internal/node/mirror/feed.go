@@ -66,6 +66,13 @@ func (f *feeder) follow(records [][]byte) {
 // warmChallenges has each mirror's last challenge, by URL. Like patientClient's connections, they outlast a leadership.
 var warmChallenges sync.Map
 
+func warmChallenge(ctx context.Context, url string) {
+	remote := archive.NewRemote(url, nil, patientClient)
+	if challenge := remote.AskChallenge(ctx, addDocumentsPath); challenge != "" {
+		warmChallenges.Store(remote.URL, challenge)
+	}
+}
+
 // A Glimpse is what a mirror has of the open rounds.
 type Glimpse struct {
 	// Cosigned is the last checkpoint that it cosigned, unverified.
@@ -78,6 +85,7 @@ type Glimpse struct {
 func Look(ctx context.Context, dial map[string]string, m trust.Cosigner, origin string, index uint64, leaf checkpoint.Hash) (g Glimpse, _ error) {
 	url := cmp.Or(dial[m.URL], m.URL) + "/" + witness.OriginHash(origin)
 	var beside sync.WaitGroup
+	beside.Go(func() { warmChallenge(ctx, cmp.Or(dial[m.URL], m.URL)) }) // A mirror that has restarted refuses the last.
 	beside.Go(func() {
 		theirs, err := tiles.NewClient(ctx, url, patientClient).Hashes(0, index, 1)
 		g.Stores = err == nil && theirs[0] == leaf
@@ -101,11 +109,10 @@ func Warm(ctx context.Context, dial map[string]string, mirrors trust.Group) {
 			go func() {
 				ctx, cancel := context.WithTimeout(ctx, patience)
 				defer cancel()
-				remote := archive.NewRemote(cmp.Or(dial[m.URL], m.URL), nil, patientClient)
-				if call > 0 {
-					_, _ = remote.Get(ctx, "/healthz", 1<<10) // a push reports failures
-				} else if challenge := remote.AskChallenge(ctx, addDocumentsPath); challenge != "" {
-					warmChallenges.Store(remote.URL, challenge)
+				if url := cmp.Or(dial[m.URL], m.URL); call == 0 {
+					warmChallenge(ctx, url)
+				} else {
+					_, _ = archive.NewRemote(url, nil, patientClient).Get(ctx, "/healthz", 1<<10) // a push reports failures
 				}
 			}()
 		}
