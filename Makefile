@@ -65,7 +65,7 @@ test-all: enough-files
 test-faults: enough-files
 	$(GO) $(TEST) $(FAULTS)
 
-# All but the fault tests and those of open bugs, at full size.
+# All but the fault tests, at full size.
 test-slow: enough-files
 	@GOGC=400 $(GO) $(COMPILE) ./...
 	@$(GO) $(TEST) $(LONGEST) $(filter-out $(LONGEST) $(FAULTS),$(PACKAGES))
