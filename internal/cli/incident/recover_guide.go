@@ -79,8 +79,9 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 	case *trust.Record:
 		closed = s.Epoch - 1
 		words[1] = "check"
-		words = append(words, f.receiptFlags()...)
-		does = "recomputes it from the log and signs it"
+		// Without the directory in which it got ready, a check would download and replay the log while writes are stopped.
+		words = append(append(words, "--dir", "mine"), f.receiptFlags()...)
+		does = "recomputes it from the log, in the --dir in which they got ready, and signs it"
 		g.Done = fmt.Sprintf("Epoch %d is fenced, so writes are stopped, and reads go on. The record that opens epoch %d is drafted.", closed, s.Epoch)
 		if len(s.Abandoned) > 0 || f.cutAt != nil && *f.cutAt == s.Head {
 			words = append(words, "--cut-at", settle.CutName(s.Head))

@@ -15,7 +15,7 @@ func TestATrusteeSignsNoCutUntypedAndNoRecordUncheckedOrWrongByMistake(t *testin
 	s.Refused(findings.MissingEntries, nil)
 	cut := s.Cut()
 	waiting, _ := s.Text("recover", "--trust", s.Trust, "--dir", s.AuditDir, "--log-key", s.NewLogKey, "--pool-key", s.NewPoolKey, cut)
-	if !strings.Contains(waiting, "may have been saved, and may be lost") || !strings.Contains(waiting, "trustee check record --trust trust --key mine.key --cut-at") {
+	if !strings.Contains(waiting, "may have been saved, and may be lost") || !strings.Contains(waiting, "trustee check record --trust trust --key mine.key --dir mine --cut-at") {
 		t.Fatalf("the operator is told: %s", waiting)
 	}
 	run := func(verb string, trustee int, typed string, want int, words string, flags ...string) {

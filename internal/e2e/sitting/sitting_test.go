@@ -151,6 +151,9 @@ func (s *theft) relay(printed []string, words ...string) {
 	for _, key := range s.Keys.Trustees[:3] {
 		args := append(slices.Clone(printed), "--yes")
 		args[2], args[4], args[6] = mailed, s.Trust, key
+		if dir := slices.Index(args, "--dir"); dir >= 0 {
+			args[dir+1] = s.TempDir()
+		}
 		s.says(0, args, words...)
 	}
 	s.Check(os.Rename(mailed, filepath.Join(s.AuditDir, "signed", printed[2])))
@@ -164,7 +167,7 @@ func TestATrusteeIsToldWhatARulingVoidsByNameAndWhatItLeavesStanding(t *testing.
 	s.Check(os.WriteFile(unsigned, site.Must(os.ReadFile(filepath.Join(s.AuditDir, "fence"))), 0o644))
 	s.says(3, commands[1], unsigned+" has no trustee's signature")
 	s.relay(commands[0])
-	if out := s.says(3, commands[1], "trustee check record"); strings.Contains(out, "trustee sign") {
+	if out := s.says(3, commands[1], "trustee check record --trust trust --key mine.key --dir mine"); strings.Contains(out, "trustee sign") {
 		t.Errorf("the trustees are also told to sign without checking:\n%s", out)
 	}
 	s.says(0, []string{"trustee", "check", filepath.Join(s.AuditDir, "record"), "--trust", s.Trust},
