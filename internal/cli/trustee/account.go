@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"meridian.example/cadastre/entry"
@@ -33,12 +34,8 @@ func writeAccount(w io.Writer, d *recheck.Decision, record *trust.Record, effect
 	default:
 		fmt.Fprintln(w, "WRONG: the record's roots do not follow from the log. A true record with its ruling would do this:")
 	}
-	if f.Base != nil {
-		fmt.Fprintln(w, f.DescribeBase())
-	}
-	effect.WriteText(w, mostShown)
-	writeRecordsRuling(w, f, record.Ruling)
-	writeLeftStanding(w, f, record)
+	writeEffect(w, f, record.Ruling, effect)
+	writeUnruled(w, f, record)
 	writeFaults(w, d.Audit, record, d.Faults)
 	if f.Resumed > f.BaseSize() {
 		which := fmt.Sprintf("first %d entries", f.Resumed)
@@ -50,8 +47,25 @@ func writeAccount(w io.Writer, d *recheck.Decision, record *trust.Record, effect
 	}
 }
 
-// writeRecordsRuling names every stolen key, and the index of every voided change.
-func writeRecordsRuling(w io.Writer, f *findings.Findings, ruling rules.Ruling) {
+// describeEffect says what a recovery would do, before there is a record. The findings must have their account.
+func describeEffect(f *findings.Findings) string {
+	var text strings.Builder
+	writeEffect(&text, f, f.Ruling, explain.NewCase(f).Impact())
+	return strings.TrimSuffix(text.String(), "\n")
+}
+
+// writeEffect is what a trustee reads both before the fence and with the record.
+func writeEffect(w io.Writer, f *findings.Findings, ruling rules.Ruling, effect *explain.Impact) {
+	if f.Base != nil {
+		fmt.Fprintln(w, f.DescribeBase())
+	}
+	effect.WriteText(w, mostShown)
+	writeRuling(w, f, ruling)
+	writeLeftStanding(w, f, ruling)
+}
+
+// writeRuling names every stolen key, and the index of every voided change.
+func writeRuling(w io.Writer, f *findings.Findings, ruling rules.Ruling) {
 	c := explain.NewCase(f)
 	if len(ruling.Stolen) > 0 {
 		fmt.Fprintf(w, "It rules %s stolen:\n", explain.Plural(len(ruling.Stolen), "key"))
@@ -87,17 +101,14 @@ func briefPrinter(w io.Writer, f *findings.Findings) explain.Printer {
 }
 
 // writeLeftStanding warns of what a right record may still leave to a thief.
-func writeLeftStanding(w io.Writer, f *findings.Findings, record *trust.Record) {
+func writeLeftStanding(w io.Writer, f *findings.Findings, ruling rules.Ruling) {
 	f.WriteRevived(w)
 	f.WriteCustody(w)
 	if f.StolenApprovals > 0 {
 		fmt.Fprintf(w, "It lets %s stand that a stolen key approved:\n", explain.Plural(f.StolenApprovals, "change"))
 		briefPrinter(w, f).Brief(explain.NewCase(f).LeftStanding())
 	}
-	if uint64(f.Irregulars.Kept) > record.KeptIrregular {
-		fmt.Fprintf(w, "WARNING: it lets %s stand, and admits to %d.\n", explain.Plural(f.Irregulars.Kept, "irregular change"), record.KeptIrregular)
-	}
-	named := slices.Clone(record.Ruling.Stolen)
+	named := slices.Clone(ruling.Stolen)
 	for i := range f.Quarantine {
 		c := &f.Quarantine[i]
 		if f.Told(c) || !c.Class.IsUnexplained() && c.Forged == rules.None {
@@ -107,10 +118,17 @@ func writeLeftStanding(w io.Writer, f *findings.Findings, record *trust.Record) 
 			owner, known := f.Owners[key]
 			if known && owner == entry.Pool && !slices.ContainsFunc(named, func(t rules.Theft) bool { return t.Key == key }) {
 				named = append(named, rules.Theft{Key: key})
-				fmt.Fprintf(w, "WARNING: the registrar's key %.16s signed the forgery at entry %d, and the record does not rule it stolen. "+
+				fmt.Fprintf(w, "WARNING: the registrar's key %.16s signed the forgery at entry %d, and this recovery does not rule it stolen. "+
 					"All that it signed validly stands.\n", key.String(), c.Index)
 			}
 		}
+	}
+}
+
+// writeUnruled warns of what a record keeps with no word of the trustees.
+func writeUnruled(w io.Writer, f *findings.Findings, record *trust.Record) {
+	if uint64(f.Irregulars.Kept) > record.KeptIrregular {
+		fmt.Fprintf(w, "WARNING: it lets %s stand, and admits to %d.\n", explain.Plural(f.Irregulars.Kept, "irregular change"), record.KeptIrregular)
 	}
 	if len(record.Ruling.Stolen)+len(record.Ruling.Void) == 0 && f.Reviewable > f.LackingKeys {
 		fmt.Fprintf(w, "WARNING: the record has no ruling on any key or change. It keeps %s on the registrar's word alone: the report lists them for review.\n",

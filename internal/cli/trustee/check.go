@@ -76,7 +76,8 @@ mirrors and any --source, believes none of them, and stops nothing. It starts fr
 that a quorum of trustees vouched for and the ruling does not reach, or else from entry 0.
 
 Writes are stopped while trustees check, so start it early, with --wait. It then audits the log,
-follows it, and checks RECORD as soon as that file appears. In a --dir that has audited, it reads only new entries.
+follows it, says what a recovery would do, and checks RECORD as soon as that file appears.
+In a --dir that has audited, it reads only new entries.
 
 With --key it goes on to sign a record that is right, and then vouches for its head if sittings have left a base.
 The exit status is 4 for one that is wrong.`,
@@ -156,7 +157,7 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) (err error) {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
-	standby := &recheck.Standby{Auditor: a, Draft: f.readRuling, AwaitsRuling: f.awaitsRuling}
+	standby := &recheck.Standby{Auditor: a, Draft: f.readRuling, AwaitsRuling: f.awaitsRuling, Describe: describeEffect}
 	defer standby.Wait()
 	if f.wait {
 		if err := followUntilFile(cmd.Context(), standby, path); err != nil {

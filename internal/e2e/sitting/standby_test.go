@@ -74,7 +74,15 @@ func TestAWaitingTrusteeSignsTheTrueRecordAndRefusesAnAlteredOne(t *testing.T) {
 		s.Check(os.WriteFile(w.ruling, []byte("{"), 0o644))
 		w.await("bad ruling")
 		s.Check(os.WriteFile(w.ruling, site.Must(os.ReadFile(ruling)), 0o644))
-		w.await("under the ruling")
+		said := w.await("under the ruling")
+		for _, words := range []string{
+			"Victims (1):\n  \"ALICE\": 1 change undone; gets back 256 IPv4 addresses", "voided change (1):\n  \"SHELL\"",
+			fmt.Sprintf("1 key stolen:\n  %.16s, a key of \"ALICE\", from entry %d", s.key.Public().String(), s.sale),
+		} {
+			if strings.Count(said, words) != 1 {
+				t.Errorf("a trustee who is ready has not been told %q once:\n%s", words, said)
+			}
+		}
 	}
 	s.Enrol(s.Client(), "LATER")
 	commands := s.next(3, "recover", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", ruling, "--new-keys", s.TempDir())

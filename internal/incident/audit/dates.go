@@ -3,12 +3,14 @@ package audit
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 )
@@ -75,6 +77,16 @@ func (r *Result) AddAccount(ctx context.Context) {
 	for _, c := range dated {
 		c.When = book.Around(c.Index).Enclosing()
 	}
+}
+
+// Account returns the findings as AddAccount would leave them, and changes nothing of r, from which another audit may be going on.
+// It reads entries through s, which is r's head, since r's own sources may have been closed.
+func (r *Result) Account(ctx context.Context, s *settle.Standing) *findings.Findings {
+	apart, f := *r, *r.Findings
+	f.Quarantine, f.Holders = slices.Clone(f.Quarantine), maps.Clone(f.Holders)
+	apart.Standing, apart.Findings = s, &f
+	apart.AddAccount(ctx)
+	return &f
 }
 
 // hearForCalendar waits for the quorum that a period's start takes. While writes are stopped, that is not worth a wait.

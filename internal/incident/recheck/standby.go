@@ -37,7 +37,11 @@ type Standby struct {
 	Draft func() (ruling.Draft, error)
 	// AwaitsRuling, if set, reports whether the Draft is empty only because the trustees have yet to write it.
 	AwaitsRuling func() bool
+	// Describe, if set, puts into words what a recovery would do. The trustee is told that before "ready", and again if it changes.
+	// So it must leave out what changes with honest writes. It may still be running when Follow returns.
+	Describe func(*findings.Findings) string
 
+	preview preview
 	saving  errgroup.Group
 	saveDue time.Time
 	// isReady says that the Auditor's From lacks no entry.
@@ -139,7 +143,7 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 		return err
 	}
 	if r == s.Auditor.From {
-		s.sayIfReady(r, time.Since(began))
+		s.sayIfReady(waiting, r, time.Since(began))
 		return nil
 	}
 	s.Auditor.Chain, s.Auditor.Draft, s.Auditor.From = a.Chain, draft, r
@@ -149,9 +153,9 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	if isNews {
 		s.closing = new(closingIn)
 	}
-	s.sayIfReady(r, time.Since(began))
+	s.sayIfReady(waiting, r, time.Since(began))
 	if isNews {
-		s.Wait()
+		_ = s.saving.Wait() // a failure was logged
 		s.saveDue = time.Time{}
 	}
 	s.saveIfDue(r)
@@ -160,8 +164,14 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 
 // sayIfReady tells the trustee, once, that the fence may be signed. A turn ends at the head with which it began, and
 // whatever was logged during a long one would otherwise be downloaded while writes are stopped.
-func (s *Standby) sayIfReady(r *audit.Result, took time.Duration) {
-	if s.closing == nil || !s.isReady {
+func (s *Standby) sayIfReady(waiting context.Context, r *audit.Result, took time.Duration) {
+	if !s.isReady {
+		return
+	}
+	if s.closing == nil {
+		if !s.head.Heard.Fenced && s.preview.isDue(r.Findings.Head.Size) { // After the fence, the record will soon say.
+			s.tellEffect(waiting, r)
+		}
 		return
 	}
 	log, under := s.Auditor.Log, ""
@@ -169,6 +179,7 @@ func (s *Standby) sayIfReady(r *audit.Result, took time.Duration) {
 		log.Printf("checked %d entries; catching up with those that were logged meanwhile", r.Findings.Head.Size)
 		return
 	}
+	s.tellEffect(waiting, r)
 	if s.closing = nil; !s.Auditor.Draft.Digest().IsZero() {
 		under = ", under the ruling"
 	}
@@ -256,5 +267,8 @@ func (s *Standby) saveIfDue(r *audit.Result) {
 	}
 }
 
-// Wait waits for the progress that Follow began to save.
-func (s *Standby) Wait() { _ = s.saving.Wait() } // a failure was logged
+// Wait waits for what Follow left running.
+func (s *Standby) Wait() {
+	_ = s.saving.Wait() // a failure was logged
+	s.preview.working.Wait()
+}
