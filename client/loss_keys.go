@@ -76,6 +76,9 @@ func (o *outlook) ofContactOp(ctx context.Context, i int) (loss Loss, _ error) {
 		}
 	}
 	need, _ := routes.ParseThreshold(holder.Fields[routes.FieldThreshold]) // the leader admits no other
+	// The trial has only the fields that the bundle's earlier changes set, and the leader may refuse those.
+	edited, _ := t.Holder(holder.ID)
+	need = max(need, edited.Demand())
 	if left := len(t.routers(holder.ID)); need > 1 && left < need && left < len(routers) {
 		harm := fmt.Sprintf("%q would have %d key(s) for all its numbers, and a %s of %d, so only an order could change its routes or add a key",
 			holder.Handle, left, routes.FieldThreshold, need)

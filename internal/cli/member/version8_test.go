@@ -88,3 +88,14 @@ func TestAHolderDoesNotLockItselfOutOfItsRoutes(t *testing.T) {
 		t.Errorf("a removal by one key is refused, or silent: %v\n%s", err, said)
 	}
 }
+
+func TestABundleDoesNotLockAHolderOutOfItsRoutes(t *testing.T) {
+	const byBoth = " --key ALICE.key --key colleague.key"
+	d := newDesk(t)
+	d.must("contact add ALICE colleague.key --key ALICE.key")
+	d.must("holder set ALICE routing-threshold=2 --out raise.change" + byBoth)
+	d.must("contact remove ALICE colleague.key --out remove.change" + byBoth)
+	d.must("change bundle raise.change remove.change --out both.change")
+	d.refuses("change submit both.change", "routing-threshold of 2")
+	d.must("route add 10.1.5.0/24 AS1 --key ALICE.key")
+}
