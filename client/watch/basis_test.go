@@ -310,7 +310,7 @@ func TestNoOtherEntryMakesUpForOneThatIsLeftOut(t *testing.T) {
 	s.Pad(int(8 - s.size()%4))
 	lost := s.size()
 	s.editBy("ALICE")
-	s.editBy("ALICE")
+	s.Pad(2)
 	before := servertest.Serve(t, s.Clone(), server.Config{Index: s.Index(sale)})
 	hash, err := s.mirror.Hash(2, lost/4)
 	logtest.Must(t, err)

@@ -1,0 +1,62 @@
+# A member's whole history, from a base
+
+`watch --from 0` and a first watch read the whole log, since [a replica can leave entries out](telling.md#what-a-replica-can-leave-out) of a history. At 600 million changes that is 65 GB for each member, and every member wants it on the day of a recovery. The aim was 10 MB and 2 kB a change, and at best 2 MB and 1.3 kB.
+
+## The design
+
+The watch itself is unchanged. Its feed is given an *extract*, which stands in for the base's entries, and has all that the holder's filter could take of them:
+
+| Entries | From | Complete on the word of |
+|---|---|---|
+| Those that name the holder | Any replica's index, each with a proof | The trustees' count |
+| Invalid changes at its numbers | The carry | The trustees |
+| Others' valid changes at numbers that it watches and did not hold | A replica's history of those numbers, for those entries only | That replica, and the watch says so |
+| Chunks of the import with its assignments | The same | The same |
+
+The third row is all that is left because a valid change names whoever holds its numbers. The holder's own entries and the carry's verdicts on them say exactly what it held and when.
+
+A proof in any later tree begins with the path to a complete subtree of the base's tree. So entries are checked against the base's edge alone, and no replica's checkpoint need be fetched or verified. The edge is proven once, against a cosigned checkpoint.
+
+If the entries fall short of the count, each replica is asked alone. Then the whole log is read, which fails if the mirrors withhold it too.
+
+## Does the format suffice?
+
+It does, but the count is not quite what an index serves. An index also has changes whose operation their epoch lacks, and a follower may have entries that were given up. Either could have made up for an entry that was left out, so neither is counted.
+
+Three things cannot be proven from it, and the watch names each where it could matter:
+
+- What others did with sold or stolen numbers.
+- The statuses of imported assignments. A chunk of records names no holder, and counting it for one would take the state.
+- Changes of an operation that the epoch lacks, which the carry has only as malformed. Counting them would let a later release's decoder alter an old base.
+
+## Options
+
+| For | Option | Outcome |
+|---|---|---|
+| Sold numbers | Follow each buyer's counted list | Not built. It is proven, but the mean holder has 20,000 entries at full size, or about 26 MB for each buyer and each resale. With a budget, a thief would only have to pad its list. |
+| | The history of those numbers | Chosen: the same events, at their own cost. `--whole-log` proves them. |
+| Pages | JSON, as `history` reads it | Each entry has a proof in base64, and two neighbouring verdicts with theirs. The like for verdicts took 2.5 kB an entry. |
+| | The mirrors' binary page, served by replicas too | Chosen: 1.1 kB an event. Mirrors answer only signed requests, and that stays. |
+| Imported statuses | Mark every change to a country | Safe, but other events than the whole log's |
+| | The registry's present list | Other events too: it has today's statuses |
+| | The history of its imported ranges, within the import | Chosen |
+
+## Measured
+
+[Figures](../docs/figures.md#watching) has the history and the table. Five holders' outputs were the same, byte for byte, as from the whole log. Beyond 1.6 MB, an event took 1.0 to 1.3 kB. At 600 million changes a proof has seven more hashes, so expect 0.2 kB more. That size was not run, and nor were many members at once.
+
+| Change, by itself | Before | After |
+|---|---|---|
+| The extract: the victim's `--from 0` | 1,395 MB | 22.3 MB |
+| Compressing the entries that a recovery set aside: the same | 22.3 MB | 13.0 MB |
+| That, and no second watch while the extract is made: its first watch | 36.1 MB | 12.0 MB |
+
+Two things were not foreseen. A watch that began seconds after the recovery took an older base and pulled 125 MB, since the trustees were still sending the state's pieces. They now send the count and the carry first; that gain was not measured. And reading the log took about 185 bytes an entry, where it is stored in 102. The likely cause is that the feed asks a second mirror after a second, even if the first is delivering. That is not mended, and bears on the tail.
+
+The random test found one bug: a holder that never existed has no count, and the forgeries that name it were taken for a false base.
+
+## What was to go, and stays
+
+- **The second watch,** which reports while the first checks the contacts. A registry whose trustees have never sat still has the whole read. With a sitting every 90 days the tail is up to 2.5 GB, or 22 minutes at 15 Mbit/s. Alarms would wait that long.
+- **Positions of 0.6.0 and 0.7.0.** Without their fingerprints, a resumed watch would count any key that a stolen one had added before the position. The fingerprints leave out those that came after the first watch.
+- **`--believe-history`,** which is still the only quick start without a base.
