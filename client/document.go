@@ -34,6 +34,18 @@ func (c *Client) Document(ctx context.Context, index uint64, hash entry.Hash, ke
 	if err != nil {
 		return nil, err
 	}
+	document, err := c.documentAt(ctx, head, index, hash, key)
+	if !hasCode(err, api.CodeForbidden) {
+		return document, err
+	}
+	// The request is dated by the checkpoint, whose time leaps when an outage ends.
+	if later, unrefreshed := c.Refresh(ctx); unrefreshed == nil && later.Time.Sub(head.Time) > api.DocumentWindow {
+		return c.documentAt(ctx, later, index, hash, key)
+	}
+	return nil, err
+}
+
+func (c *Client) documentAt(ctx context.Context, head *Head, index uint64, hash entry.Hash, key *sig.PrivateKey) (entry.Document, error) {
 	request := api.DocumentRequest{Index: index, Hash: hash, Time: head.Time.Unix(), Key: key.Public()}
 	if err := key.Use(func(key *sig.PrivateKey) { request.Signature = key.Sign(request.Digest(c.heads.trusted.ID())) }); err != nil {
 		return nil, err

@@ -181,6 +181,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Where the age of a dump is kept](the-age-of-a-dump.md)
 - [A second reading before 0.15.0](second-reading-0.15.md)
 - [The waits outside a recovery: `import`, `reconcile` and `notices`](other-waits.md)
+- [A member's whole history, from a base](watch-from-a-base.md)
 
 ## Drills
 

@@ -269,6 +269,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [disputes-true-confirmation-closes-no-lead](disputes-true-confirmation-closes-no-lead.md) | `explain leads: --disputes` closed no lead |
 | [disputes-void-overrides-the-trustees-exception](disputes-void-overrides-the-trustees-exception.md) | An unconfirmed dispute voided a sale that the trustees had excepted |
 | [document-erased-in-the-new-epoch-called-missing](document-erased-in-the-new-epoch-called-missing.md) | A document erased in the new epoch was reported missing, and honest mirrors were blamed |
+| [document-request-expires-as-an-outage-ends](document-request-expires-as-an-outage-ends.md) | A request for a document expired as an outage ended |
 | [documents-delivered-seeds-miss-late-documents](documents-delivered-seeds-miss-late-documents.md) | Documents that a later run found never reached replicas with delivered seeds |
 | [documents-moved-mirrors-cannot-hand-over](documents-moved-mirrors-cannot-hand-over.md) | A mirror that had moved could not hand its documents to its successors |
 | [documents-new-mirrors-revive-erased-data](documents-new-mirrors-revive-erased-data.md) | Erased personal data came back when seeded mirrors replaced all the old ones |
@@ -785,6 +786,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [ports-parallel-filters-are-dropped](ports-parallel-filters-are-dropped.md) | A script that built many filters at once had a third of them fail |
 | [postdated-sale-escapes-its-withdrawal](postdated-sale-escapes-its-withdrawal.md) | A postdated sale escapes a withdrawal from before a `watch`'s first run |
 | [power-loss-hides-open-round-from-recovery](power-loss-hides-open-round-from-recovery.md) | After a loss of power, the replicas' disks did not give a recovery their open round |
+| [printed-check-has-no-dir](printed-check-has-no-dir.md) | The printed check left out the trustee's directory |
 | [probe-full-round-parts-a-group](probe-full-round-parts-a-group.md) | A full round parted a group, and a hold then refused its rest |
 | [proxy-body-limit-stops-all-writes](proxy-body-limit-stops-all-writes.md) | Behind nginx's defaults, one document over 1 MiB stopped all writes |
 | [prune-stuck-cutting-both-ends](prune-stuck-cutting-both-ends.md) | A pruning sync could not cut both ends of a record around a part inside another |
@@ -818,6 +820,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [reader-watch-misses-a-change-of-details](reader-watch-misses-a-change-of-details.md) | `watch` gave no mark when a stolen key rewrote a contact's details |
 | [reader-watch-misses-wiped-facts](reader-watch-misses-wiped-facts.md) | `watch` gave no mark when one key wiped a holding's facts |
 | [reader-whois-lists-what-it-proves-absent](reader-whois-lists-what-it-proves-absent.md) | WHOIS listed a network with `-M`, and "proved" with `-x` that there was none |
+| [ready-trustee-sees-no-effects](ready-trustee-sees-no-effects.md) | A trustee signed the fence before seeing what the recovery would do |
 | [really-full-witness-passes-the-fence-check](really-full-witness-passes-the-fence-check.md) | A cosigner on a full disk still passed `/healthz`, and the check before a fence |
 | [reconcile-takes-an-old-dump](reconcile-takes-an-old-dump.md) | `reconcile` took an old RPSL dump, and brought an ended route back |
 | [reconciled-rows-exported-as-one](reconciled-rows-exported-as-one.md) | After `reconcile`, an export had other rows under an object than the dump |
