@@ -5,14 +5,15 @@
 A prepared incident of 40 million changes and 2 million records took 83 s on 0.14.0, against a floor of 14. Half of that was probes of the whole log. Most of the rest was the ruling,
 which the operator and then each trustee replay. It changes 260 keys, yet it loaded two whole states and built three: one where the ruling begins, and the head's with and without it.
 
-A profile of the operator's ruling, with 10 million changes and a million records, on a shared Zen 5. The floor is of a design that still holds every record in its tables.
+A profile of the operator's ruling, with 10 million changes and a million records, on a shared Zen 5. The floors are estimates, for a design that still holds every record in its tables.
+The first profile is from within an incident and the last from a step by itself, so the next table has the fairer ratio.
 
 | Processor seconds | Before | Floor | The floor is | After |
 |---|---|---|---|---|
-| Building states, of which deltas 2.1 and hashes 1.0 | 8.3 | 0.01 | 260 keys at 25 µs | 0.05 |
+| Building states, of which deltas 2.1 and hashes 1.0 | 8.3 | 0.01 | 260 keys at 25 µs | under 0.1 |
 | Loading records and holdings | 2.9 | 0.4 | Reading and checking 270 MB once, and writing it once | 1.4 |
 | Copying and comparing the tables | | 0.1 | 300 MB copied and compared, at 8 GB/s | 0.6 |
-| Scanning 770,000 entries; applying them, most twice | 0.5; 0.8 | 0.2; 0.05 | [The stages' floors](stages.md#roofline-by-stage) | 0.3; 0.7 |
+| Scanning about 800,000 entries; applying them, most twice | 0.5; 0.8 | 0.2; 0.05 | [The stages' floors](stages.md#roofline-by-stage) | 0.3; 0.7 |
 | Opening and saving states, the outline, the report, the collector | 3.5 | 0.3 | Checking 320 MB, and writing 110 | 2.7 |
 | **All** | **16.0** | **1.1** | | **5.8** |
 
@@ -44,7 +45,17 @@ Where records stay in the base, those that no change or transfer came near are n
 
 One step, `audit --ruling`, after an audit without one: 10 million changes and a million records on 8 cores at high priority, with the rest of the machine under a load of 50 to 100. Three runs in turn, as seconds; processor seconds. Every run gave the same roots.
 
-STEPS
+| | The planted ruling, reaching back 4% | One key, reaching back 50% |
+|---|---|---|
+| 0.14.0 | 3.05, 3.17, 2.94; 14.5, 14.3, 13.5 | 6.40, 5.57, 5.93; 32.8, 30.1, 31.8 |
+| Just before this work | 3.44, 3.25, 3.15; 14.9, 13.9, 14.3 | 6.63, 5.88, 6.10; 32.5, 31.4, 32.0 |
+| Quicker deltas (5f66ddb7), which the rows below have too | 3.41, 3.21, 3.13; 13.9, 13.2, 13.4 | 5.94, 5.72, 6.10; 30.8, 30.4, 31.3 |
+| The copy alone | 2.88, 2.56, 2.70; 10.6, 10.2, 10.5 | 5.90, 5.52, 7.49; 29.6, 28.9, 35.4 |
+| One state laid over the other, alone | 3.21, 3.20, 3.16; 12.4, 11.9, 12.2 | 5.65, 5.57, 6.83; 26.7, 27.4, 31.1 |
+| That, over the known state | 2.84, 2.66, 2.73; 10.1, 9.8, 10.0 | 4.92, 5.23, 5.10; 23.2, 24.0, 24.0 |
+| **All (20eb60c3)** | **2.18, 1.95, 1.94; 6.6, 6.4, 6.7** | **4.66, 4.54, 4.92; 22.6, 22.1, 23.9** |
+
+The very last run was made some minutes after its turn, in which its audit's directory had been deleted by mistake. The long reach takes 0.79 of 0.14.0's time, against a goal of 0.2.
 
 Wrong guess: that the deltas' time was all in indexing the old bytes. Indexing only near a difference took it from 1.58 s to 1.41, and refusing a false match before the call to 0.90. The deltas are 1% longer.
 
@@ -63,14 +74,45 @@ Wrong guess: that states were the limit. With 20,000 records, and no probes, the
 
 No fixed sleep is over 250 ms. The trustee also no longer saves and reloads its state before a ruling, if a quarter of its memory holds all that it has.
 
-INCIDENT
+## The whole incident
+
+`bench incident --prepared`, with 40 million changes, 2 million records and 12,000 holders, on 32 quiet cores, in turn, on one history. The later build also has the probes off the clock, and bases.
+The first run of each was checked to its end, with no wrong verdict. The others were stopped once the registry served again.
+
+| Seconds | 0.14.0 | 63b121c7 |
+|---|---|---|
+| **To the first update** | **88.6, 82.2, 82.9** | **38.3, 36.4, 36.1** |
+| Writes stopped | 7.7, 7.7, 7.8 | 8.9, 8.6, 8.4 |
+| The operator's audit | 50.6, 47.1, 47.1 | 15.7, 14.2, 14.4 |
+| Its ruling | 9.3, 6.9, 7.0 | 4.5, 4.2, 4.1 |
+| The slowest trustee's ruling, from its head | 11.0, 10.6, 11.6 | 6.1, 4.9, 4.9 |
+| Sending the fence | 1.4, 1.4, 1.4 | 2.3, 3.6, 3.5 |
+| A trustee's peak, in GiB, in the first run | 2.4 | 3.6 |
+
+That is 0.44 by medians, so the target of 0.4 is **missed** by 3 s. The stop is 0.9 s longer, and we did not find out why. The trustee's peak now includes making a base, and was not measured apart.
+
+The operator's audit has replayed after 4 s, and ends 10 s later. At a quarter of the size, a trace showed most of that stretch to be [downloading every document again](fewer-shortcuts.md#the-price).
+That was not traced at this size. It makes the ruling a second late for the slowest trustee, and the state's way to the new replica then holds up the fence for 2 s.
 
 ## The cold replay
 
-COLD
+Nothing but [one instruction](signatures.md#sse-instructions-among-vectors) was changed. This profile is of 0.14.0 on a Xeon's thread, with 20 million changes. The floors are for a whole Zen 5 core, with IFMA.
+
+| ns a change | Measured | Floor |
+|---|---|---|
+| SHA-256 and SHA-512 | 661, of which that instruction 259 | 94; about 260 for SHA-256 on this Xeon |
+| Signatures' points, scalars and keys | 585 | 115 |
+| Records | 440 | 22 |
+| Columns and tuples | 248 | 16 |
+| Zstandard | 128 | 45 |
+| All else | 359 | 10 |
+| **All** | **2,421** | **about 300** |
+
+No step of 1.5 times is left: signatures that cost nothing would give 1.4, and IFMA, which Go cannot emit, at most 1.2.
 
 ## Left
 
+- The operator's audit looks for all documents before it ends, and so before a ruling can be tried.
 - A long reach costs its entries. Half way back there is no waypoint, so the first such step replays from entry 0. Only an index and a slice would reach a fifth of 0.14.0's time.
 - A step whose reach is that of the last has no second replay, and so builds its one state.
 - A tail of 100,000 changes still builds a state, and that follows the download. It touches most stored nodes.
