@@ -21,4 +21,5 @@ By count, with trips of 270 ms and an election of 300, the worst edit takes six 
 No further fix was tried for 0.14.0. `TestARoundTakesThreeTripsOrFourIfItWaitsForACopy` now holds each round to its count, on a simulated clock, with seeded distances, hung cosigners and new leaders. It has the real collector and witnesses, but no election and no real mirror.
 
 **Fixed in 0.16.0** for witnesses 250 ms and mirrors 100 ms away, by [a head start for the new leader](../copy-first.md#the-head-start). The tests are `TestANewLeadersFirstTripRunsDuringItsElection` and
-`TestARoundThatBeginsAtTheLastOnesVotesDelaysNeither`, which count trips. With mirrors 250 ms away too, the floor is now 1.85 s before any work, so 2 s will still be passed there.
+`TestARoundThatBeginsAtTheLastOnesVotesDelaysNeither`, which count trips. With mirrors 250 ms away too, the floor is now 1.85 s before any work, so 2 s is still passed there, and [more often than before](../promise-checks-0.16.md#a-lost-leader-among-far-mirrors).
+`TestKnownIssueUpdatesPassTwoSecondsAmongFarMirrors` keeps that open.
