@@ -76,7 +76,7 @@ It has one mirror, so a lying one is left to the simulation and the tally's scen
 | On 8 cores at high priority, five at once | 0 of 20 | 0 of 30 |
 | There, the p99's median and worst, where 2 s is allowed | 0.83 and 1.03 s | 0.84 and 1.16 s |
 
-In all seven failures, lookups also took 0.8 to 2.3 s, and they wait for no round. Two separate clusters failed in the same three seconds, each well after a handover that had taken 1 s.
+In all seven failures, the slowest lookup also took 0.9 to 2.3 s, and lookups wait for no round. Two separate clusters failed in the same three seconds, each well after a handover that had taken 1 s.
 So those failures are the machine's stalls. A round's extra trip may make them likelier, and six pairs cannot tell. `make test-all` runs this test alone. Nothing was changed for it.
 
 Is there a livelock under starvation? Nine pairs of drills, one of each build, killed nodes on shared cores that other work also used. Four pairs passed, in which 0.15.0 saved 2,245 changes and this release 2,232.
