@@ -220,6 +220,8 @@ func TestThePrintedCommandsLeadFromARulingToAMembersNewKey(t *testing.T) {
 	registrar := site.Must(sig.ReadKeyFile(filepath.Join(keys, "registrar-1.key")))
 	s.relay(commands[0], "RECOMPUTED", `"ALICE": 1 change undone; gets back 256 IPv4 addresses`, `"ALICE" gets the key `+newKey.Public().String(), registrar.Public().String())
 	s.Check(waiting.Wait())
+	s.Expect(string(site.Must(os.ReadFile(filepath.Join(s.AuditDir, "report.html")))),
+		`recovery has finished.*\n.*Epoch 2 opened at 2.*\n.*signed by <bdi>trustee-1</bdi>, <bdi>trustee-2</bdi>, <bdi>trustee-3</bdi>\.`)
 	s.StopReplicas()
 	s.NewLogKey, s.NewPoolKey = filepath.Join(keys, "log.key"), filepath.Join(keys, "registrar-1.key")
 	s.Serve()

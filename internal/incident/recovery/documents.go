@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/sig"
@@ -89,6 +90,9 @@ func (d *documentsLeft) finish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := report.WriteRecovered(string(d.dir), f, d.opened.verified); err != nil {
+		d.log.Printf("WARNING: the report is still that from before the recovery finished: %v", err)
+	}
 	restored := result.Documents.FetchRestored(ctx, f, maxSeedDocuments, false)
 	if err := errors.Join(ctx.Err(), d.addRestored(ctx, result, d.lost.without(restored))); err != nil {
 		return err
@@ -112,7 +116,7 @@ func (d *documentsLeft) finish(ctx context.Context) error {
 	return durable.Remove(d.dir.path(documentsOwed))
 }
 
-// seekDocuments gives the seed each document that is out of the new nodes' reach, and publishes what is known of all.
+// seekDocuments gives the seed each document that is out of the new nodes' reach, and saves what is known of all.
 func (d *documentsLeft) seekDocuments(ctx context.Context, f *findings.Findings) (*audit.Result, error) {
 	in, err := d.nodes.readDocumentReach()
 	if err != nil {
@@ -149,7 +153,7 @@ func (d *documentsLeft) seekDocuments(ctx context.Context, f *findings.Findings)
 			return nil, err
 		}
 	}
-	return result, d.view.publish(f)
+	return result, f.Write(string(d.dir))
 }
 
 // checkDocuments is one pass over a result's sources. Handing on comes first, since old replicas are about to be shut down.

@@ -208,7 +208,7 @@ func (p pastIncidents) keepFinalFindings(c *certificate.Certificate) error {
 		return nil
 	}
 	if f, err := findings.Read(kept); err == nil && !f.DocumentsPending && f.DocumentsUnread == 0 {
-		return nil
+		return linkPresent(string(p.dir), kept, []string{report.File}) // which now says that the recovery has finished
 	}
 	return linkPresent(string(p.dir), kept, findingsFiles)
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -42,9 +43,13 @@ func page(c explain.Case) *template.Template {
 }
 
 // Write saves the report in dir.
-func Write(dir string, f *findings.Findings) error {
+func Write(dir string, f *findings.Findings) error { return WriteRecovered(dir, f, nil) }
+
+// WriteRecovered is Write for the findings of a recovery that has finished, with that certificate.
+func WriteRecovered(dir string, f *findings.Findings, recovered *certificate.Verified) error {
 	var b bytes.Buffer
 	v := newView(f)
+	v.Recovered = recovered
 	if err := page(v.Case).Execute(&b, v); err != nil {
 		return fmt.Errorf("rendering the report: %w", err)
 	}
@@ -53,6 +58,8 @@ func Write(dir string, f *findings.Findings) error {
 
 type view struct {
 	explain.Case
+	// Recovered is nil until a recovery has acted on the findings.
+	Recovered *certificate.Verified
 	// Longest is the scale of the timeline.
 	Longest                   uint64
 	Causes                    []cause

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/explain"
@@ -14,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -50,6 +52,24 @@ func TestUsersTextStaysTextAmongThousandsOfDependents(t *testing.T) {
 	for _, want := range []string{"&lt;script&gt;", "with <b>5,000</b> dependent", "from entry 4,321 of 9,000", ">5099<"} {
 		if !strings.Contains(html, want) {
 			t.Errorf("the page lacks %q", want)
+		}
+	}
+}
+
+func TestAFinishedRecoveryIsDatedAndItsSignersStayText(t *testing.T) {
+	dir, f := t.TempDir(), new(findings.Findings)
+	f.Replayed, f.Quarantine = true, []findings.Change{{Index: 7, Class: verdict.Unauthorized, Fault: rules.NoAuthority}}
+	if html := render(t, f); strings.Contains(html, "has finished") || !strings.Contains(html, "A recovery puts this right") {
+		t.Error("an audit's report tells of a recovery that has not been")
+	}
+	err := WriteRecovered(dir, f, &certificate.Verified{
+		Record: &trust.Record{Epoch: 3}, Trustees: []trust.Trustee{{Name: "first"}, {Name: "<img src=x>"}},
+		Opening: &trust.Verified{Time: time.Date(2027, 3, 4, 7, 6, 0, 0, time.FixedZone("", 7200))},
+	})
+	html, _ := os.ReadFile(filepath.Join(dir, File))
+	for _, want := range []string{"Epoch 3 opened at 2027-03-04 05:06 UTC", "signed by <bdi>first</bdi>, <bdi>&lt;img src=x&gt;</bdi>.", "has put this right"} {
+		if !strings.Contains(string(html), want) {
+			t.Errorf("the page lacks %q (%v)", want, err)
 		}
 	}
 }
