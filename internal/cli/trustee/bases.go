@@ -2,6 +2,7 @@ package trustee
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,8 @@ import (
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/crypto/keyfile"
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/publishing"
 	"meridian.example/cadastre/internal/incident/sitting"
 	"meridian.example/cadastre/internal/node/mirror/basekeep"
@@ -43,9 +46,11 @@ func basesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			e := mirrors.Chain.Current()
-			return output.Print(cmd, map[string]any{"epoch": e.Number, "needed": e.Config.TrusteeQuorum, "bases": rows}, func(w io.Writer) {
-				writeBases(w, mirrors.Chain, rows)
+			e, age := mirrors.Chain.Current(), ageOfLastSitting(cmd.Context(), mirrors.Chain, rows)
+			return output.Print(cmd, map[string]any{"epoch": e.Number, "needed": e.Config.TrusteeQuorum, "bases": rows, "last_sitting": age}, func(w io.Writer) {
+				if writeBases(w, mirrors.Chain, rows); age != nil {
+					fmt.Fprintln(w, age)
+				}
 			})
 		},
 	}
@@ -82,6 +87,17 @@ func listBases(cmd *cobra.Command, mirrors publishing.Mirrors) ([]listedBase, er
 		rows = append(rows, row)
 	}
 	return rows, err
+}
+
+// ageOfLastSitting returns nil if no base is vouched.
+func ageOfLastSitting(ctx context.Context, chain *trust.Chain, rows []listedBase) *sitting.Age {
+	var known []trust.KnownBase
+	for _, row := range rows {
+		known = append(known, row.KnownBase)
+	}
+	witnesses := snapshots.NewReader()
+	defer witnesses.Close()
+	return sitting.AgeOfLast(known, func(indexes []uint64) []dating.Period { return witnesses.Periods(ctx, chain, indexes) })
 }
 
 func describeBase(b trust.KnownBase, quorum int) string {

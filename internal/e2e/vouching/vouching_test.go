@@ -45,6 +45,7 @@ type reply struct {
 	Wrong    []string
 	Alarm    *findings.Alarm
 	Disputes []sitting.Dispute
+	Age      *sitting.Age `json:"last_sitting"`
 }
 
 type row struct {
@@ -166,12 +167,19 @@ func TestThreeSittingsInTurnGiveABaseThatLaterOnesStartFrom(t *testing.T) {
 	if len(b.vouched()) > 0 || len(second.Bases) != 2 {
 		t.Fatalf("after two sittings: %+v", second.Bases)
 	}
+	if age := b.run(0, "bases").Age; age != nil {
+		t.Errorf("before a quorum has sat: %s", age)
+	}
 	b.Check(b.Stop(b.Mirrors[2])) // A quorum will do.
 	third := b.sit(0, 2)
 	if id := b.newestIs(first.Size, 0, 1, 2); !slices.Equal(third.Uploaded, []trust.BaseID{id}) {
 		t.Errorf("the third uploaded %v", third.Uploaded)
 	}
 	b.startsAt(third, 0)
+	// A reader gives the witnesses only a few seconds, so a busy machine may leave it undated.
+	if age := b.run(0, "bases").Age; age == nil || age.Size != first.Size || age.Days != 0 || age.Overdue {
+		t.Errorf("the sitting at %d, which the log has just left behind: %+v", first.Size, age)
+	}
 	b.Check(b.Start(t.Context(), b.Mirrors[2]))
 
 	// The first sits again where it sat before, and the fourth where an audit has run, whose progress it must not take.

@@ -11,6 +11,8 @@ import (
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/publishing"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/store/basestore"
@@ -39,6 +41,8 @@ type supplier struct {
 	tried   map[trust.BaseID]attempt
 	// made has what the replay gave at each size.
 	made map[uint64]trust.BaseID
+
+	reminder reminder
 }
 
 type attempt struct {
@@ -63,9 +67,14 @@ func (s *supplier) isWanted(ctx context.Context) bool {
 	if err != nil {
 		return false // The follower tells of outages.
 	}
-	s.needs, _ = publishing.Mirrors{Chain: chain, Skip: s.auditor.Sources.SkipMirrors}.Needs(ctx)
+	s.needs, err = publishing.Mirrors{Chain: chain, Skip: s.auditor.Sources.SkipMirrors}.Needs(ctx)
 	// The mirrors also want the head of a record that has yet to open, which no audit here can give.
 	known := chain.Bases(s.needs.Vouches, trust.NewestToSigners(chain.Current()), rules.Ruling{})
+	if err == nil { // Without the mirrors' vouches, the newest base may be unknown.
+		s.reminder.warnIfOverdue(s.log, known, func(indexes []uint64) []dating.Period {
+			return snapshots.ReaderOver(s.auditor.Client).Periods(ctx, chain, indexes)
+		})
+	}
 	s.needs.Wanted = slices.DeleteFunc(s.needs.Wanted, func(id trust.BaseID) bool {
 		return time.Since(s.tried[id].at) < s.tried[id].wait || !slices.ContainsFunc(known, func(k trust.KnownBase) bool { return k.BaseID == id && k.Vouched })
 	})
