@@ -122,6 +122,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [What 0.15.0 removed, and what it costs](cost-of-0.15.md)
 - [Where the time goes in the board's incident](where-the-time-goes.md)
 - [Keeping slow links out of the write stop](slow-links.md)
+- [A ruling builds no state](cost-of-a-ruling.md)
 
 ## Replication and serving
 
@@ -199,3 +200,4 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Dates from snapshots](dating.md)
 - [The checks of the promises for 0.15.0](promise-checks-0.15.md)
 - [Why the tests took so long to compile](compile-time.md)
+- [The checks of the promises for 0.16.0](promise-checks-0.16.md)

@@ -954,6 +954,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [replicas-entries-overflow-the-tail](replicas-entries-overflow-the-tail.md) | A recovery was refused on a file of its own that it could not read back |
 | [replicas-not-asked-for-saved-entries](replicas-not-asked-for-saved-entries.md) | The replicas were not asked for saved entries |
 | [replicas-note-is-forgotten](replicas-note-is-forgotten.md) | A sale that a replica proved saved was fetched, and then given up |
+| [report-does-not-know-of-the-recovery](report-does-not-know-of-the-recovery.md) | The report of a finished recovery did not say that it had finished |
 | [report-omits-victims-of-overtaken-recovery](report-omits-victims-of-overtaken-recovery.md) | The report left out the victims of a recovery that another overtook |
 | [requests-at-once-exhaust-a-node](requests-at-once-exhaust-a-node.md) | Many requests at once ran a mirror or a replica out of memory |
 | [rerun-takes-its-fence-for-anothers](rerun-takes-its-fence-for-anothers.md) | A recovery that had saved no answer took its own fence for another's |
