@@ -3,6 +3,7 @@ package history
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
@@ -28,7 +29,11 @@ func (p *Page) Binary() []byte {
 func ParseBinary(b []byte) (*Page, error) {
 	r := codec.NewReader(b)
 	page := &Page{Next: r.Uint()}
-	for range r.Count(3) {
+	count := r.Count(3)
+	if count > MaxLimit { // An empty entry takes 3 bytes here, and a hundred times that to parse.
+		return nil, fmt.Errorf("a page of a history has %d entries, over the limit of %d", count, MaxLimit)
+	}
+	for range count {
 		l := Logged{Index: r.Uint(), Entry: r.Bytes()}
 		for hash := range slices.Chunk(r.Take(uint64(r.Byte())*sha256.Size), sha256.Size) {
 			l.Proof = append(l.Proof, checkpoint.Hash(hash))
