@@ -49,9 +49,14 @@ func (s *scene) replayed() replay.Log {
 }
 
 // sit has some trustees, or else a quorum, vouch for the true base of a size, and gives that to the mirror.
-func (s *scene) sit(size uint64, trustees ...int) (made *bases.Base) {
+func (s *scene) sit(size uint64, trustees ...int) *bases.Base {
+	return s.vouchFor(s.replayed(), size, trustees...)
+}
+
+// vouchFor is sit for the base of any entries, under the true tree's root.
+func (s *scene) vouchFor(log replay.Log, size uint64, trustees ...int) (made *bases.Base) {
 	chain, folder := s.View().Chain, basestore.Folder(s.t.TempDir())
-	logtest.Must(s.t, replay.MakeBases(s.t.Context(), s.replayed(), replay.Options{Bases: &replay.Bases{
+	logtest.Must(s.t, replay.MakeBases(s.t.Context(), log, replay.Options{Bases: &replay.Bases{
 		Records: bases.RecordsOf(chain, nil), Sizes: []uint64{size},
 		RootAt: func(size uint64) (checkpoint.Hash, error) { return merkle.Root(s.mirror, size) },
 		Keep:   func(uint64) bases.Keep { return folder.PutPiece },
@@ -376,5 +381,29 @@ func TestVouchesDoNotCountBesideAnOldCheckpoint(t *testing.T) {
 	s.Pad(1)
 	if got := s.runWith(s.alice, Options{From: 1}, s.replica()); len(got.bases) > 0 || len(got.events) != 5 {
 		t.Errorf("it rests on %v, and gives %v, %v", got.bases, got.events, got.err)
+	}
+}
+
+func TestAReplicaThatHidesANewEpochGivesRetiredTrusteesNoSay(t *testing.T) {
+	s := newScene(t)
+	sale := s.size()
+	s.Do(s.sale("10.1.5.0/24"), deal...)
+	entries, err := s.Entries(0, int(s.size()))
+	logtest.Must(t, err)
+	entries, without := slices.Clone(entries), s.replayed()
+	entries[sale] = []byte("junk")
+	without.NewReader = replay.ReaderOf(0, entries)
+	s.vouchFor(without, s.size())
+	stale := servertest.Serve(t, s.Clone(), server.Config{Index: s.Index(sale)})
+	s.recover(func(record *trust.Record) {
+		record.Config.Trustees = slices.Clone(record.Config.Trustees)
+		for i := range record.Config.Trustees {
+			record.Config.Trustees[i].Key = key(fmt.Sprint("successor-", i))
+		}
+	})
+	for _, from := range []uint64{0, 1} {
+		if got := s.wantAsWhole(s.alice, from, 0, stale); !slices.ContainsFunc(got.events, func(e Event) bool { return e.Index == sale }) {
+			t.Errorf("from %d it gives %v", from, got.events)
+		}
 	}
 }

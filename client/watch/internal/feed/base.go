@@ -43,15 +43,7 @@ func (f *Feed) Vouched(ctx context.Context, most uint64) (usable []trust.SignedB
 	if head == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, vouchesWithin)
-	defer cancel()
-	chain, http := f.Chain(), f.reader.http
-	var vouches []*trust.Vouch
-	for answer := range fetch.AtOnce(ctx, f.Mirrors(), func(ctx context.Context, url string) ([]*trust.Vouch, error) {
-		return basestore.Remote{URL: url, Client: http}.Vouches(ctx)
-	}) {
-		vouches = append(vouches, answer.Value...) // One that fails has none.
-	}
+	chain, vouches := f.askForVouches(ctx)
 	records := bases.RecordsOf(chain, nil)
 	for _, known := range slices.Backward(chain.Bases(vouches, trust.NewestByCheckpoint(head, time.Now()), rules.Ruling{})) {
 		if known.Vouched && known.Size <= min(most, head.Tree.Size) && records.LastTakenIn(known.Size) <= known.Epoch {
@@ -59,6 +51,32 @@ func (f *Feed) Vouched(ctx context.Context, most uint64) (usable []trust.SignedB
 		}
 	}
 	return usable[:min(len(usable), mostBases)]
+}
+
+// askForVouches also returns the longest chain that any mirror shows. The feed's own is a replica's choice, and a checkpoint
+// stays fresh for a while after its epoch has closed. The next record may have retired those who vouch, or dropped their base.
+func (f *Feed) askForVouches(ctx context.Context) (longest *trust.Chain, vouches []*trust.Vouch) {
+	ctx, cancel := context.WithTimeout(ctx, vouchesWithin)
+	defer cancel()
+	type shown struct {
+		chain   *trust.Chain
+		vouches []*trust.Vouch
+	}
+	known, http := f.Chain(), f.reader.http
+	longest = known
+	for answer := range fetch.AtOnce(ctx, f.Mirrors(), func(ctx context.Context, url string) (s shown, err error) {
+		if chain, _, err := fetchCheckpoint(ctx, http, known, url); err == nil {
+			s.chain = chain
+		}
+		s.vouches, err = basestore.Remote{URL: url, Client: http}.Vouches(ctx)
+		return s, err
+	}) {
+		vouches = append(vouches, answer.Value.vouches...) // One that fails has none.
+		if chain := answer.Value.chain; chain != nil && chain.Current().Number > longest.Current().Number {
+			longest = chain
+		}
+	}
+	return longest, vouches
 }
 
 // openBase returns a vouched base with its counts.
