@@ -23,9 +23,10 @@ func (t *trial) planBases(ctx context.Context, next *trust.Config) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		behind := cosigners.CallRoll(ctx, client, chain, next, 0).NotKnowing(trust.LinesV3, cosigners.RollPatience)
+		wasWarned := plan.HasReaders(next) // Each copy that comes back brings it here again.
 		if plan.NoteReaders(next, behind == nil); behind != nil && ctx.Err() == nil {
 			t.log.Printf("the record will stay of version 2, and so drop every base, since these are silent or not upgraded: %.400s", strings.Join(behind, ", "))
-		} else if behind == nil {
+		} else if behind == nil && !wasWarned {
 			baselist.WarnOfChangeover(t.log, chain, 3)
 			t.log.Printf("--drop-base all keeps it of version 2, and the trustees' next sitting then reads the whole log")
 		}
