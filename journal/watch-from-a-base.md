@@ -57,7 +57,7 @@ The random test found one bug: a holder that never existed has no count, and the
 
 An attack found two more:
 
-- **Retired trustees could hide a sale, with status 0.** A checkpoint shows its epoch to be the newest for an hour, and the watch took that checkpoint from a replica. So for an hour after a record had replaced the trustees, a replica that hid it made their false base count, although the watch then followed the mirrors into the new epoch. It now asks the mirrors for their epochs as it asks for their vouches. Within that hour, the gap remains if no mirror shows the record within 5 s. Demanding a checkpoint of the last 30 s would instead have sent every member to the whole log during a fence.
+- **Retired trustees could hide a sale, with status 0.** A checkpoint shows its epoch to be the newest for an hour, and the watch took that checkpoint from a replica. So for an hour after a record had replaced the trustees, a replica that hid it made their false base count, although the watch then followed the mirrors into the new epoch. It now asks the mirrors for their epochs as it asks for their vouches. No vouch counts unless most of them have shown one, since a lone answer may be the liar's. What remains is the moment in which an honest mirror has yet to hear of the record, while the other honest one is silent. Demanding a checkpoint of the last 30 s would instead have sent every member to the whole log during a fence.
 - **A binary page of 4 MiB allocated 498 MiB,** as 1.4 million empty entries, in a watch or in a replica that asked a hostile mirror. The parser now refuses more than a page's limit. The watch's peak fell from 413 to 51 MB.
 
 ## What was to go, and stays

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -405,5 +406,20 @@ func TestAReplicaThatHidesANewEpochGivesRetiredTrusteesNoSay(t *testing.T) {
 		if got := s.wantAsWhole(s.alice, from, 0, stale); !slices.ContainsFunc(got.events, func(e Event) bool { return e.Index == sale }) {
 			t.Errorf("from %d it gives %v", from, got.events)
 		}
+	}
+}
+
+func TestVouchesDoNotCountUntilMostMirrorsHaveShownTheirEpoch(t *testing.T) {
+	testenv.Slow(t)
+	s, _, _, _ := sold(t)
+	silent := httptest.NewServer(http.NotFoundHandler())
+	defer silent.Close()
+	s.options.Mirrors = []string{s.options.Mirrors[0], silent.URL + "/a", silent.URL + "/b"}
+	if got := s.runWith(s.alice, Options{From: 1}, s.replica()); len(got.bases) > 0 || len(got.events) != 5 {
+		t.Errorf("with one of three it rests on %v, and gives %v, %v", got.bases, got.events, got.err)
+	}
+	s.options.Mirrors[1] = s.mirror.serve(t, s.Registry)
+	if got := s.runWith(s.alice, Options{From: 1}, s.replica()); len(got.bases) == 0 || len(got.events) != 5 {
+		t.Errorf("with two it rests on %v, and gives %v, %v", got.bases, got.events, got.err)
 	}
 }

@@ -64,7 +64,8 @@ func (f *Feed) askForVouches(ctx context.Context) (longest *trust.Chain, vouches
 	}
 	known, http := f.Chain(), f.reader.http
 	longest = known
-	for answer := range fetch.AtOnce(ctx, f.Mirrors(), func(ctx context.Context, url string) (s shown, err error) {
+	mirrors, heard := f.Mirrors(), 0
+	for answer := range fetch.AtOnce(ctx, mirrors, func(ctx context.Context, url string) (s shown, err error) {
 		if chain, _, err := fetchCheckpoint(ctx, http, known, url); err == nil {
 			s.chain = chain
 		}
@@ -72,9 +73,14 @@ func (f *Feed) askForVouches(ctx context.Context) (longest *trust.Chain, vouches
 		return s, err
 	}) {
 		vouches = append(vouches, answer.Value.vouches...) // One that fails has none.
-		if chain := answer.Value.chain; chain != nil && chain.Current().Number > longest.Current().Number {
-			longest = chain
+		if chain := answer.Value.chain; chain != nil {
+			if heard++; chain.Current().Number > longest.Current().Number {
+				longest = chain
+			}
 		}
+	}
+	if heard <= len(mirrors)/2 { // The one that answers may be the one that lies.
+		return longest, nil
 	}
 	return longest, vouches
 }
