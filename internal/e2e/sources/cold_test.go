@@ -104,7 +104,7 @@ type laptop struct {
 	t       *testing.T
 	dir     string
 	vouches basestore.Folder
-	url     string
+	relay   *httptest.Server
 
 	pulled, pulledOfBases atomic.Int64
 	// spoil, if set, is shown each reply before it is sent.
@@ -116,10 +116,13 @@ func (s *boardScene) laptop(t *testing.T, vouched ...*bases.Base) *laptop {
 	for _, b := range vouched {
 		ok(l.vouches.AddVouches(basetest.Vouch(s.chain, b.ID(), 0, 1, 2)))
 	}
-	relay := httptest.NewServer(l)
-	t.Cleanup(relay.Close)
-	l.url = relay.URL
+	l.connect()
 	return l
+}
+
+func (l *laptop) connect() {
+	l.relay = httptest.NewServer(l)
+	l.t.Cleanup(l.relay.Close)
 }
 
 func (l *laptop) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -144,7 +147,7 @@ func (l *laptop) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (l *laptop) trustee(void ...rules.Void) *audit.Auditor {
-	a := l.auditor(from(l.url))
+	a := l.auditor(from(l.relay.URL))
 	a.Dir, a.Purpose, a.Draft = l.dir, audit.ForTrustee, ruling.DraftOf(rules.Ruling{Void: void})
 	a.Bases = &coldstart.Finder{Folders: []basestore.Folder{l.vouches}}
 	return &a
@@ -226,7 +229,7 @@ func (l *laptop) testStopping() {
 	ctx, stop := context.WithCancel(l.t.Context())
 	l.spoil = func(_ string, reply []byte) []byte {
 		isLater := bytes.Contains(reply, l.log[5*chunk-1][1:]) || bytes.Contains(reply, l.log[6*chunk-1][1:])
-		if isLater && len(reply) > chunkBytes/2 && ctx.Err() == nil {
+		if isLater && len(reply) > chunkBytes/2 {
 			<-ctx.Done()
 			return nil
 		}
@@ -246,6 +249,9 @@ func (l *laptop) testStopping() {
 	_, _ = a.CatchUp(ctx) // It saves nothing, however far it gets.
 	stop()
 	watching.Wait()
+	l.relay.Close() // A request of the stopped check may only now be served, and must not count as pulled.
+	l.spoil = nil
+	l.connect()
 	pieces := l.pulledOfBases.Load()
 	if l.want(l.check(l.trustee()), olderBase, 4); l.pulledOfBases.Load() != pieces {
 		l.t.Error("the base was fetched twice")
