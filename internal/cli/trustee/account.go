@@ -51,6 +51,11 @@ func writeAccount(w io.Writer, d *recheck.Decision, record *trust.Record, effect
 func describeEffect(f *findings.Findings) string {
 	var text strings.Builder
 	writeEffect(&text, f, f.Ruling, explain.NewCase(f).Impact())
+	// A record would settle these. Until then they may make it another than the one that is described.
+	f.WriteIrregular(&text)
+	if f.Refusal.IsOfRuling() {
+		fmt.Fprintf(&text, "WARNING: `cadastre recover` would refuse this draft as it is: %s. Have that settled before you sign the fence.\n", f.Refusal.Reason)
+	}
 	return strings.TrimSuffix(text.String(), "\n")
 }
 

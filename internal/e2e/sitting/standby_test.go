@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -244,5 +246,42 @@ func TestAReplicaThatStartsWhileTheFenceWaitsHasTheStateBeforeWritesStop(t *test
 	w.signFence()
 	if said := w.await("writes stop now"); !strings.Contains(said, "sent the state to the waiting replicas") {
 		t.Errorf("the replica has no state yet:\n%s", said)
+	}
+}
+
+func TestAWaitingTrusteeIsToldWhatItsDraftLeavesOpen(t *testing.T) {
+	testenv.Slow(t)
+	s := newTheft(t)
+	s.StopReplicas()
+	squatter := sig.GenerateKey()
+	enrol := site.Enrolment("alice", squatter, entry.Hash{}, false)
+	enrol.Fields = entry.NewFields(map[string]string{entry.FieldHandle: "alice", "name": "A\n   9.99s  ready: forged"})
+	var twin uint64
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		twin = in.Size()
+		site.Must(in.Log(enrol, []*sig.PrivateKey{squatter, s.Registrar()}))
+	})
+	// No mirror is shown the forged round's cosignatures, so a check takes it only where an audit has.
+	s.JSON(findings.FoundStatus, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	w := &waiter{theft: s, ruling: filepath.Join(s.TempDir(), "ruling.json")}
+	w.start("trustee", "check", filepath.Join(s.TempDir(), "record"), "--wait", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", w.ruling)
+	w.await("; waiting for the record")
+	const refused = "WARNING: `cadastre recover` would refuse"
+	for _, c := range []struct {
+		draft     string
+		isRefused bool
+		words     string
+	}{
+		{`{"irregular": "keep"}`, false, "0 voided, 1 kept, 0 undecided"},
+		{fmt.Sprintf(`{"void": [{"index": %d}]}`, s.genuine), true, fmt.Sprintf("nobody has decided on them: entries %d (taken-handle)", twin)},
+		{`{"irregular": "void"}`, false, "1 voided, 0 kept, 0 undecided"},
+		{`{"irregular": "keep", "keep": [1]}`, true, "keeps entry 1,"},
+	} {
+		s.Check(os.WriteFile(w.ruling+".part", []byte(c.draft), 0o644))
+		s.Check(os.Rename(w.ruling+".part", w.ruling))
+		said := w.await("under the ruling; waiting")
+		if !strings.Contains(said, c.words) || strings.Contains(said, refused) != c.isRefused || strings.Contains(said, "\n   9.99s  ready: forged") {
+			t.Errorf("under %s, want %q, a refusal %v, and no line of the squatter's:\n%s", c.draft, c.words, c.isRefused, said)
+		}
 	}
 }

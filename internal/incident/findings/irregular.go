@@ -85,7 +85,8 @@ func (c *Change) describeIrregular() string {
 	return fmt.Sprintf("entry %d, %s: %s: %s", c.Index, c.Irregular, c.Says, c.Irregular.Meaning())
 }
 
-func (f *Findings) writeIrregular(w io.Writer) {
+// WriteIrregular counts the irregular changes by kind and decision, and lists the first, if there are any.
+func (f *Findings) WriteIrregular(w io.Writer) {
 	n := f.Irregulars
 	if n.Undated > 0 {
 		fmt.Fprintf(w, "WARNING:     too few witnesses show whether %d transfers had lapsed\n", n.Undated)

@@ -176,7 +176,7 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 	}
 	f.Bases.write(w)
 	f.writeStolen(w)
-	f.writeIrregular(w)
+	f.WriteIrregular(w)
 	const shown = 5
 	roots, dependents := f.RootCauses()
 	for _, c := range roots[:min(len(roots), shown)] {
