@@ -31,6 +31,7 @@ func TestTheMirrorShowsAFollowerTheEscrowOfOneOpenRoundAndTheCopyOfTheNext(t *te
 		<-left.done
 		return left.escrowed() >= line[1].size() && len(left.storing) == 1
 	})
+	g.silence() // or each replica, as it closes, waits for the open rounds
 }
 
 // Votes that were cast under an earlier term shut no lost round out, and a lost edit of the holds may be later than the question.

@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/base/packing"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/internal/store/basestore/basetest"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
@@ -225,6 +226,7 @@ func TestAVouchForADraftCountsOnlyOnceThatVeryRecordOpens(t *testing.T) {
 }
 
 func TestMirrorsRefillEachOtherAndThinWithAge(t *testing.T) {
+	testenv.Slow(t)
 	synctest.Test(t, func(t *testing.T) {
 		chain := founded(t)
 		a, b, hung := newNode(t, chain, "a"), newNode(t, chain, "b"), newNode(t, chain, "hung")
