@@ -227,6 +227,10 @@ func TestAVouchForADraftCountsOnlyOnceThatVeryRecordOpens(t *testing.T) {
 
 func TestMirrorsRefillEachOtherAndThinWithAge(t *testing.T) {
 	testenv.Slow(t)
+	const shared = "packed outside the bubble, since all tests share the coders' channels"
+	if _, err := packing.Unpack(nil, packing.Pack(nil, []byte(shared)), len(shared)); err != nil {
+		t.Fatal(err)
+	}
 	synctest.Test(t, func(t *testing.T) {
 		chain := founded(t)
 		a, b, hung := newNode(t, chain, "a"), newNode(t, chain, "b"), newNode(t, chain, "hung")
