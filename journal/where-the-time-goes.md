@@ -5,7 +5,7 @@ With four parties, half have finished when the second has, and the tail is the l
 
 **The limit** is the time in which the slowest link carries what its party cannot do without: the entries without hints, from the first or from the base on, that base, and the signatures of the updates that came meanwhile. It allows nothing for round trips, faults or computing.
 
-Each figure is one run. No run had a wrong verdict among its 5,470, or an update that failed before the fence.
+Each figure is one run. No finished run had a wrong verdict among its 5,470, or an update that failed before the fence.
 
 ## Before: a hundredth, with no sittings
 
@@ -62,6 +62,44 @@ The machine at hand hides how much of the time is computing, and how long writes
 | open and serve, 3.5 s | operator | 347.3 | 0.8 | 0.0 | 0.0 | 0.8 (3%) | 0.4, 4.6 (1%) | 0, 0.0 | replies 1.8, replica 0.9 |
 
 **The table showed a fault.** In "check and sign", the slowest trustee pulled 6.8 MB where the others pulled 1.4. A waiting check said `ready` at the head with which its long download had begun, so all that was logged since was fetched while writes were stopped. At full size that would be 40 minutes of updates, or over half a minute of the stop. Since 00285449 it catches up first, until a turn is short.
+
+## The tenth again
+
+The same commands on fbbc6587, on a second such machine, which had AVX-512. It took **361 s**, or 1.29 times the limit. Writes stopped for **10.4 s**. Updates took 122 ms, and the slowest 1% over 230.
+
+| Phase | Party | Done at | Computing | On link | On disk | CPU s (of cores) | MB in, out (of link) | Disk MB, I/O wait | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| get ready, 347.8 s | operator | 93.7 | 62.5 | 46.1 | 0.0 | 531.2 (19%) | 6596.6, 73.1 (15%) | 0, 0.1 | trustee-3 222.8, replies 16.3 |
+|  | trustee-1 | 97.2 | 35.5 | 94.1 | 0.0 | 81.3 (6%) | 1189.5, 1.0 (27%) | 0, 0.0 | trustee-3 217.2, operator 1.0 |
+|  | trustee-2 | 110.7 | 28.9 | 99.4 | 0.0 | 58.3 (4%) | 623.6, 0.7 (29%) | 0, 0.0 | trustee-3 210.6, operator 5.4, replies 3.5 |
+|  | trustee-3 | 347.8 | 7.7 | 309.0 | 0.0 | 54.1 (4%) | 580.6, 0.1 (89%) | 0, 0.0 | replies 24.9, operator 6.1 |
+| fence and draft, 4.2 s | operator | 352.0 | 1.5 | 0.0 | 0.0 | 2.6 (8%) | 1.2, 0.3 (0%) | 3, 0.0 | replies 2.7 |
+| check and sign, 6.0 s | trustee-1 | 352.9 | 1.1 | 0.2 | 0.0 | 2.3 (10%) | 1.2, 1.0 (2%) | 0, 0.0 | trustee-3 4.4, replies 0.3 |
+|  | trustee-2 | 354.9 | 1.3 | 0.3 | 0.0 | 2.4 (10%) | 1.5, 1.0 (4%) | 0, 0.0 | trustee-3 2.7, replies 1.7 |
+|  | trustee-3 | 358.0 | 1.0 | 1.4 | 0.0 | 2.6 (11%) | 1.7, 1.0 (15%) | 0, 0.0 | replies 3.6 |
+| open and serve, 2.9 s | operator | 359.9 | 0.6 | 0.0 | 0.0 | 0.6 (3%) | 0.4, 5.7 (2%) | 0, 0.0 | replies 1.5, replica 0.8 |
+
+Half were ready after 97 s, and the tail of 237 s is one trustee's link. The 81 s over the limit are 30 for bytes that it need not have pulled, 8 of computing alone, 31 of idling, and the 13 after it had signed the fence. The run is 13 s longer than the first: the catching up moved 7 s out of the stop and adds a turn, and the liar was asked more often.
+
+**What stands in the way** is that link, busy for 89% of the phase with entries of which two thirds are signatures. Only fewer bytes can gain more than a fifth. In the stop, it is round trips: 7.8 s of the last three phases' 13.1.
+
+## The full size was not reached
+
+Its log takes 62 GB, and neither machine had the room. A trustee's work does not depend on the log's age, so one year at the full rate was tried: 100 million changes and 4 million records, on 00285449. **The borrowed machine was lost before the end, with its files.** The cause is unknown. It had 43 GiB free at the last reading, 26 minutes into the clock, which showed this:
+
+| Party | Reached | MB pulled | MiB at most, in the readings seen | MB on disk |
+|---|---|---|---|---|
+| Operator | The fence drafted after 7.3 min | 35,863 | 3,881 | 4,611 |
+| 100 Mbit/s | The download done after about 6 min, at 4,532 MB | 5,147 | 3,709 | 6,774 |
+| 50 Mbit/s | The download done after about 13 min | 4,693 | 3,130 | 6,768 |
+| 15 Mbit/s | Past both faults, at its link's full rate | 2,844 | 3,308 | 2,739 |
+
+At that rate the last needed about 42 minutes in all. Ten times the tenth's limit, and its other 81 s, make 48: the six-year history has a larger base. Both are estimates.
+
+Two things there deserve a look:
+
+- The operator's disk of 7.8 GB had no room for its own copy, so it pulled the log of 10 GB three times: for the audit, the ruling, and the check before the fence. At full size that would be half an hour.
+- While the lying mirror lived, a party that only followed the log pulled 1.3 MB a second, and the operator 4.6. After its death they pulled 0.13 and 0.8. The cause was not looked for.
 
 ## With 3.3 times the history
 
