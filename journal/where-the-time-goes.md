@@ -23,7 +23,7 @@ Release 0.15.0, on 6 million changes and an import of 40,000 records, on 32 core
 |  | trustee-3 | 414.6 | 3.0 | 4.6 | 0.0 | 3.3 (7%) | 7.8, 1.0 (34%) | 0, 0.0 | replies 4.7 |
 | open and serve, 2.6 s | operator | 416.6 | 0.3 | 0.0 | 0.0 | 0.3 (2%) | 0.3, 2.6 (1%) | 0, 0.0 | replies 1.7, replica 0.6 |
 
-Half were ready after 63 s. The last was last because of its link, which was busy for 94% of its time. So no tuning could gain more than a fifth, and it had to be given less to download.
+Half were ready after 63 s. The last was last because of its link, which was busy for 94% of its time. So no tuning could gain more than a quarter, and it had to be given less to download.
 
 ## After: the same history, with sittings
 
@@ -81,7 +81,7 @@ The same commands on fbbc6587, on a second such machine, which had AVX-512. It t
 
 Half were ready after 97 s, and the tail of 237 s is one trustee's link. The 81 s over the limit are 30 for bytes that it need not have pulled, 8 of computing alone, 31 of idling, and the 13 after it had signed the fence. The run is 13 s longer than the first: the catching up moved 7 s out of the stop and adds a turn, and the liar was asked more often.
 
-**What stands in the way** is that link, busy for 89% of the phase with entries of which two thirds are signatures. Only fewer bytes can gain more than a fifth. In the stop, it is round trips: 7.8 s of the last three phases' 13.1.
+**What stands in the way** is that link, busy for 89% of the phase with entries of which two thirds are signatures. Only fewer bytes can gain more than a quarter. In the stop, it is round trips: 7.8 s of the last three phases' 13.1.
 
 ## The full size was not reached
 
