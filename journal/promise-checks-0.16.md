@@ -93,3 +93,7 @@ The other five were starved harder, and no drill of either build got past its se
 | A follower wrongly thinks the leader silent | Its calls have no term and no proof, so they move no witness, and it only reads from mirrors. They cost a signature or two at each witness. |
 
 Only the first was reproduced. The others rest on reading.
+
+## The old scripts
+
+At a1820d77, under a load of about 130, 144 of the 165 scripts of the bugs in 0.11.0 passed. The same 19 as [for 0.15.0](cost-of-0.15.md#the-main-job-and-the-old-scripts) cannot set their scenes up. Two others, which limit an update to 2 s, failed there: the loss of a site, with 2 late updates in 17,300 operations, and a leader's clean stop, with 1 in 11,867. The latter passed when it was run again on a quieter machine.

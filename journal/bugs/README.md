@@ -820,6 +820,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [reader-watch-misses-a-change-of-details](reader-watch-misses-a-change-of-details.md) | `watch` gave no mark when a stolen key rewrote a contact's details |
 | [reader-watch-misses-wiped-facts](reader-watch-misses-wiped-facts.md) | `watch` gave no mark when one key wiped a holding's facts |
 | [reader-whois-lists-what-it-proves-absent](reader-whois-lists-what-it-proves-absent.md) | WHOIS listed a network with `-M`, and "proved" with `-x` that there was none |
+| [ready-at-a-stale-head](ready-at-a-stale-head.md) | A waiting trustee said `ready` at a stale head |
 | [ready-trustee-sees-no-effects](ready-trustee-sees-no-effects.md) | A trustee signed the fence before seeing what the recovery would do |
 | [really-full-witness-passes-the-fence-check](really-full-witness-passes-the-fence-check.md) | A cosigner on a full disk still passed `/healthz`, and the check before a fence |
 | [reconcile-takes-an-old-dump](reconcile-takes-an-old-dump.md) | `reconcile` took an old RPSL dump, and brought an ended route back |
