@@ -137,5 +137,9 @@ func (r *run) shardsNeeded() int {
 	if r.From != nil { // the scan checks few signatures
 		coresEach = 2
 	}
-	return cmp.Or(r.Shards, min(most, r.mostShards(), (r.Workers+coresEach-1)/coresEach))
+	shards := (r.Workers + coresEach - 1) / coresEach
+	if shards >= stage.ManyShards {
+		shards++ // for the AS numbers
+	}
+	return cmp.Or(r.Shards, min(most, r.mostShards(), shards))
 }

@@ -126,7 +126,7 @@ func TestOnlyTheRightKeysAreAdmitted(t *testing.T) {
 	worker := s.Command("worker", "--key", file, "--listen", address, "--auditor", who["operator"].Public().String(), "--memory", "64")
 	s.Check(worker.Start())
 	defer func() { _ = worker.Process.Kill(); _ = worker.Wait() }()
-	hello := private(peer.Member{Key: key.Public(), Addr: address}, "/worker/v11/hello")
+	hello := private(peer.Member{Key: key.Public(), Addr: address}, "/worker/v12/hello")
 	for deadline := time.Now().Add(time.Minute); !hello(who["operator"]); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the worker never greets its auditor")

@@ -70,6 +70,10 @@ func (s Shape) Family() number.Family {
 // SetShard has the AS sets, and all the records of AS numbers, since an order that deletes one of those ends sets.
 const SetShard = 0
 
+// ManyShards is the number from which the SetShard has no other records. AS numbers are then near a
+// shard's share by themselves, and the busiest shard sets the pace. See journal/first-write.md.
+const ManyShards = 9
+
 // ShardOf is the shard of the records with a name of this shape. It goes by the
 // smallest covering prefix, since whether a record is one too many depends on the
 // others with the same.
@@ -80,7 +84,8 @@ func (p *Plan) ShardOf(s Shape, nameBits uint64) int {
 	narrow := uint64((int64(s) - int64(ShapeIPv6)) >> 63) // a mask, in place of a branch
 	host := (uint64(1)<<bits.Len32(uint32(nameBits>>32^nameBits)) - 1) & narrow
 	nameBits = nameBits&^(host<<32) | host
-	return int(p.Hash(nameBits, uint64(s)) >> 32 * uint64(p.Shards) >> 32)
+	first := min(p.Shards/ManyShards, 1)
+	return first + int(p.Hash(nameBits, uint64(s))>>32*uint64(p.Shards-first)>>32)
 }
 
 // ShardOfRange is ShardOf for any range.

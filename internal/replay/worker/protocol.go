@@ -37,9 +37,9 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// The version in the paths covers the formats of entries and of package wire too, and replay.Logic.
+// The version in the paths also covers the formats of entries and of package wire, Plan.ShardOf, and replay.Logic.
 const (
-	prefix    = "/worker/v11/"
+	prefix    = "/worker/v12/"
 	helloPath = prefix + "hello" // answered with a greeting
 	pingPath  = prefix + "ping"
 	provePath = prefix + "prove" // takes a proofOrder
