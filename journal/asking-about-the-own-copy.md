@@ -59,4 +59,4 @@ The aim was 0.95 of 0.14.0's time, and it was missed: the runs in turn give 1.0.
 | No own copy | On a stalling host, 13.0, 12.0 and 11.6 s against 12.5, 12.0 and 11.0, and the stop doubles. |
 | `--fence-anyway`, in those runs | 11.2, 10.0 and 9.5 s, but writes stop for all of it. |
 
-The second look at the head takes 3%, and its answers are what the record rests on. The room is in the replay: a profile shows 24 to 27 of 32 cores busy, and never more than 20.5 of them scanning. That is about the number of scanners that do not give way to the shards (`givesWay`), so the others may be waiting even while the shards are idle. This was not tested.
+The second look at the head takes 3%, and its answers are what the record rests on. The room is in the replay: a profile shows 24 to 27 of 32 cores busy, and never more than 20.5 of them scanning. That is about the number of scanners that do not give way to the shards (`givesWay`), so the others may be waiting even while the shards are idle. [That was a symptom](first-write.md).

@@ -1,0 +1,50 @@
+# Where a cold replay's cores wait
+
+## The problem
+
+At 60 million changes `recover` [reached its first write](asking-about-the-own-copy.md#the-first-write) no sooner than 0.14.0, with only 24 to 27 of 32 cores busy. The aim was 0.95 of its time.
+Timers around each wait and stage, and `/proc/stat`, showed two causes. The machine has 32 virtual EPYC cores without AVX-512, and the history is on its disk.
+
+1. **One shard set the pace.** It had all the AS numbers, about 5% of the records' work, besides its eleventh of the addresses. It was at work for 5.7 s of 7.0, and the others for 4.2 to 4.4.
+   So over 100 chunks stood behind it, scanners gave way for 40 s in all, and it worked on almost alone after the scan.
+2. **Writing the own copy idles two or three cores.** Without it 28 to 30 are busy. More of Go's processors than cores does nearly as much, so we believe that blocked writes keep theirs for a while.
+
+Scanners waited under 0.2 s in all for room or for a span, and about 5 s for reads. No goroutine of the holdings was at work for more than 0.4 s.
+
+## Each change by itself
+
+These are single runs, or two, on 30 million changes.
+
+| | The scan ends, s | First update, s | Peak MiB |
+|---|---|---|---|
+| 11 shards, as before | 4.07, 3.91 | 5.22, 5.09 | 3,467, 3,558 |
+| 14 shards, one of them only for AS numbers | 3.69, 3.65 | 4.80, 4.79 | 3,659, 3,783 |
+| Those, and no scanner gives way | 3.64 | 4.86 | 3,647 |
+| Those, and 216 chunks read ahead in place of 88 | 3.64 | 4.74 | 3,627 |
+| Those, and `GOMAXPROCS=44` with 32 scanners | 3.52 | 4.65 | 3,943 |
+| Those, and no own copy | 3.44 | 5.16 | 3,462 |
+
+**The shard for AS numbers was kept, with 12 shards in all,** since each shard has its own copy of the holdings. It begins at 25 cores, or 17 for a replay that checks few signatures.
+Fewer cores share out their records as before. A history with no AS numbers leaves that shard idle, and has as many others as it had, up to the limit of 16. Workers share records out by the same function, so their protocol has a new version.
+
+[In turn with 0.14.0](../docs/figures.md#recovery-against-0140) the medians give 0.94, but the three pairs give 0.98, 0.92 and 0.99. So the aim is not shown to be met. Twelve shards were not timed against 11 or 14 on a quiet host, nor on the slow shapes or on many records.
+
+## Wrong guesses
+
+- **Giving way was a symptom.** With 11 shards and no giving way, as few cores were busy, 299 chunks were left when the scan ended, and the peak rose by 370 MiB. That run was on a stalling host.
+- **A fifth of the cores is not a fifth of the time.** Two more busy cores gained 4%, probably since they are threads of the same real ones.
+
+## What stands in the way
+
+Field products, SHA-256 and SHA-512 are a third of the processor time, and no other function has over 4%. The fixed steps are 1.4 s, and were left alone:
+
+| Step | ms |
+|---|---|
+| To the head | 110 |
+| Building the state | 140 |
+| To the fence; the second look | 170; 190 |
+| The record; the seed; the opening | 170; 60; 180 |
+| A replica starts; adopts the seed | 50; 170 |
+| Its survey, which asks again after 50 ms; the election and the witnesses' word | 75; 70 |
+
+A goal of 0.8 needs 1.2 s more: nearly all of these, or half of them and every idle core.
