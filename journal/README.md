@@ -123,6 +123,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Where the time goes in the board's incident](where-the-time-goes.md)
 - [Keeping slow links out of the write stop](slow-links.md)
 - [A ruling builds no state](cost-of-a-ruling.md)
+- [Where a cold replay's cores wait](first-write.md)
 
 ## Replication and serving
 

@@ -20,6 +20,8 @@ The input is `populate --records 1000000 --holders 5988`, exported as a dump of 
 | `notices`: a tile is read once for an entry and its proof, and both are kept for the second letter. Each was read three times, and proven twice. | 3 s of processor time in 10.5 |
 | A notice's entries are checked on all cores, which also serves `verify` | 1.4 s of 2.0 |
 
+On quiet cores, `import` and `reconcile` take [0.28 and 0.33](../docs/figures.md) of their old times. `notices` was only timed on 8 cores of a busy machine: 2.4, 2.7 and 2.2 s, in turn with 5.7, 5.5 and 5.5. That is 0.44, and misses the aim.
+
 Manifests, reports, plans and notices are the same bytes as before: on LACNIC's files of 2021 under three sets of flags, on a copy of its dump with 1,850 objects changed or deleted, and on 23 ways of saving a small dump.
 
 ## What stands in the way

@@ -97,3 +97,10 @@ Only the first was reproduced. The others rest on reading.
 ## The old scripts
 
 At a1820d77, under a load of about 130, 144 of the 165 scripts of the bugs in 0.11.0 passed. The same 19 as [for 0.15.0](cost-of-0.15.md#the-main-job-and-the-old-scripts) cannot set their scenes up. Two others, which limit an update to 2 s, failed there: the loss of a site, with 2 late updates in 17,300 operations, and a leader's clean stop, with 1 in 11,867. The latter passed when it was run again on a quieter machine.
+
+## After the last fixes
+
+At 39b54075 the recorder ran `sitting,upkeep,storm,all-old-mid-round,bad-witnesses,lying-mirror,sitting-storm,sat-robbery,sitting,sat-recovery` with 40 witnesses: 0 violations in 16,415 operations.
+`bench recover` ran on each of the 26 attacks, at 100,000 changes, with no workers and with two. None of the 52 runs had a wrong verdict.
+
+The fault tests failed once, eleven of them together, at 7c35eb2f under a load of 300 to 430. Every failure was a timeout. They passed at fc3e7ec7 under a load of 50.
