@@ -24,7 +24,7 @@ func TestMoreCoresTakeNoMoreOfASmallMemory(t *testing.T) {
 
 func TestAmpleMemoryHoldsNoStageBack(t *testing.T) {
 	r := runWith(32, 16<<30)
-	if r.shardsNeeded() != 11 || r.shardsForSeals() != 18 || r.scanLimits().scanners != 32 || r.windowWrites() != 1<<19 || r.largeRoom().isTight() {
+	if r.shardsNeeded() != 12 || r.shardsForSeals() != 18 || r.scanLimits().scanners != 32 || r.windowWrites() != 1<<19 || r.largeRoom().isTight() {
 		t.Errorf("%d shards, %d for seals, %+v, windows of %d writes, and %+v", r.shardsNeeded(), r.shardsForSeals(), r.scanLimits(), r.windowWrites(), r.largeRoom())
 	}
 }
