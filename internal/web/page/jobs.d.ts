@@ -1,0 +1,300 @@
+// The calls of Go package internal/web/jobs: all that a person signs in the page.
+//
+// Every job goes the same way: a draft... call, or openDraft, gives a draft; review says what it does;
+// sign adds a signature; and then it is submitted, or shared with whoever must sign next.
+// A draft is a name for bytes that stay in Go's memory, so it lasts only until the page is reloaded.
+//
+// Bytes are in base64. A holder is a handle or an id. A key is a public key, as 64 digits.
+
+export interface JobCalls {
+  /** The input for a passkey's PRF. passkey.js asks for it. */
+  passkeyInput: [{}, PasskeyInput];
+  /** The public key of a secret. A protected file needs no passphrase for this. */
+  openKey: [Secret, OpenedKey];
+  /** A key file to save: of a new key, or a backup of a passkey's. */
+  makeKeyFile: [KeyFileRequest, NewKeyFile];
+
+  draftEnrolment: [EnrolmentRequest, Drafted];
+  draftClaim: [ClaimRequest, Drafted];
+  /** Adds a contact. For one that exists it sets roles and range, and asks before any is lost. */
+  draftContact: [ContactRequest, Drafted];
+  draftContactRemoval: [ContactRemovalRequest, Drafted];
+  draftThreshold: [ThresholdRequest, Drafted];
+  draftHolderFields: [HolderFieldsRequest, Drafted];
+  draftRecord: [RecordRequest, Drafted];
+  draftRoute: [RouteRequest, Drafted];
+  draftSale: [SaleRequest, Drafted];
+  /** Kills a sale that was signed and not submitted, whoever has copies. */
+  draftWithdrawal: [WithdrawalRequest, Drafted];
+  draftDispute: [DisputeRequest, Drafted];
+  /** Reads what somebody passed on: a change, a bundle or a claim. */
+  openDraft: [OpenRequest, Drafted];
+
+  review: [ReviewRequest, Review];
+  /** Refuses a draft that has not been reviewed. The reply is the review with the new signature. */
+  sign: [SignRequest, Review];
+  share: [DraftRequest, Shared];
+  /** One of the documents that a review lists. */
+  draftDocument: [DocumentRequest, SavedFile];
+  /** Rejects only if nothing was sent. Submitting again is safe, and settles an unknown outcome. */
+  submit: [SubmitRequest, Outcome];
+
+  /** The drafts that this browser sent, and whose outcome is unknown. They outlast a reload. */
+  unsettled: [{}, UnsettledList];
+  /** Gives up settling one, though it may still be saved. */
+  forgetUnsettled: [DraftRequest, {}];
+}
+
+export interface SavedFile {
+  name: string;
+  content: string;
+}
+
+export interface PasskeyInput {
+  input: string;
+}
+
+/** One of prf and file. Go keeps neither beyond the call. */
+export interface Secret {
+  prf?: string;
+  file?: string;
+  passphrase?: string;
+}
+
+export interface OpenedKey {
+  key: string;
+  /** To sign, the file needs its passphrase. */
+  protected: boolean;
+}
+
+export interface KeyFileRequest {
+  /** If it is empty, the file is not protected. */
+  passphrase: string;
+  /** Left out for a new key. */
+  of?: Secret;
+}
+
+export interface NewKeyFile {
+  key: string;
+  file: SavedFile;
+}
+
+/** An empty value removes the field. A repeated name gives a value of several lines. */
+export interface Field {
+  name: string;
+  value: string;
+}
+
+/** What every drafting call takes. */
+export interface Asked {
+  /** The key that means to sign first. */
+  signer: string;
+  /** The answers chosen so far. Start with none. */
+  answers?: string[];
+}
+
+export interface EnrolmentRequest extends Asked {
+  handle: string;
+  fields: Field[];
+  /** The contact's personal data, as text. It stays private. */
+  details?: string;
+  /** No order of the trustees can act for the holder, so lost keys are lost for good. */
+  noLastResort?: boolean;
+}
+
+export interface ClaimRequest extends Asked {
+  holder: string;
+}
+
+export interface ContactRequest extends Asked {
+  holder: string;
+  key: string;
+  /** Of edit, transfer and manage. */
+  roles: string[];
+  /** Limits an edit key to these numbers. */
+  range?: string;
+  details?: string;
+}
+
+export interface ContactRemovalRequest extends Asked {
+  holder: string;
+  key: string;
+}
+
+export interface ThresholdRequest extends Asked {
+  holder: string;
+  /** transfer or manage */
+  role: string;
+  count: string;
+}
+
+export interface HolderFieldsRequest extends Asked {
+  holder: string;
+  fields: Field[];
+}
+
+export interface RecordRequest extends Asked {
+  /** create, edit or delete */
+  action: string;
+  range: string;
+  /** The record is the holding's own, and no assignment. */
+  holding?: boolean;
+  /** The part of the record to act on, after a transfer has split it. */
+  at?: string;
+  /** An edit names only the fields that change. */
+  fields?: Field[];
+}
+
+export interface RouteRequest extends Asked {
+  prefix: string;
+  origin: string;
+  maxLength?: string;
+  remove?: boolean;
+}
+
+export interface SaleRequest extends Asked {
+  range: string;
+  /** The buyer, or "pool" for a return. The seller is whoever holds the numbers. */
+  to: string;
+  evidence?: string[];
+  /** How long the draft lasts. The default is 30, and 0 is for ever. */
+  days?: string;
+}
+
+export interface WithdrawalRequest extends Asked {
+  /** The sale. */
+  draft: string;
+}
+
+export interface Theft {
+  key: string;
+  /** All that the key signed from this entry on is disowned, but for mine. */
+  from: string;
+}
+
+export interface DisputeRequest extends Asked {
+  holder: string;
+  /** Indexes of entries. */
+  notMine?: string[];
+  mine?: string[];
+  stolen?: Theft[];
+  note?: string;
+}
+
+/** One of the two. */
+export interface OpenRequest {
+  /** What follows "draft=" in a link, or the whole link. */
+  link?: string;
+  file?: string;
+}
+
+export interface Choice {
+  label: string;
+  answer: string;
+}
+
+/** Something that only the person can decide. To go on, repeat the call with the choice's answer added to answers. */
+export interface Question {
+  text: string;
+  choices: Choice[];
+}
+
+/** One of the two. */
+export interface Drafted {
+  draft?: string;
+  question?: Question;
+}
+
+export interface DraftRequest {
+  draft: string;
+}
+
+export interface ReviewRequest {
+  draft: string;
+  /** The open key, if any. */
+  signer?: string;
+}
+
+export interface Fact {
+  label: string;
+  value: string;
+}
+
+export interface Attachment {
+  hash: string;
+  bytes: number;
+}
+
+/** What one change does. Every change of a draft has one, and all must be shown. */
+export interface Effect {
+  says: string;
+  facts: Fact[];
+  /** What would be lost, proven against the registry as it is now. */
+  losses: string[];
+  warnings: string[];
+  documents: Attachment[];
+}
+
+export interface Signer {
+  key: string;
+  /** Whom the key acts for. */
+  is: string;
+}
+
+export interface Review {
+  /** change, sale, bundle, claim or dispute. A dispute is shared as a file, and never submitted. */
+  kind: string;
+  title: string;
+  effects: Effect[];
+  signed: Signer[];
+  /** Who must still sign. If it is empty, the draft is ready to submit. */
+  missing: string[];
+  canSign: boolean;
+  /** Whom the open key would sign for, or why it cannot. */
+  signerNote: string;
+  /** This draft was sent before, and its outcome is unknown: submit settles it. */
+  unsettled: boolean;
+}
+
+export interface SignRequest {
+  draft: string;
+  secret: Secret;
+}
+
+export interface Shared {
+  /** The same file that the command line writes and reads. */
+  file: SavedFile;
+  /** What follows "#/review?draft=". It is empty if the draft can only travel as a file. */
+  link: string;
+  /** What to do with it, and why there is no link, if so. */
+  advice: string;
+}
+
+export interface DocumentRequest {
+  draft: string;
+  hash: string;
+}
+
+export interface SubmitRequest {
+  draft: string;
+  answers?: string[];
+}
+
+export interface Outcome {
+  /** saved, refused, unknown, impaired (saved, but not in full force), or question (nothing was sent). */
+  outcome: string;
+  says: string;
+  /** A line for each change, if there are several, and any further remarks. */
+  details: string[];
+  receipts: SavedFile[];
+  question?: Question;
+}
+
+export interface Unsettled {
+  draft: string;
+  says: string;
+}
+
+export interface UnsettledList {
+  drafts: Unsettled[];
+}
