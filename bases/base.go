@@ -2,7 +2,7 @@
 //
 // A base has a short description, whose digest the trustees vouch for (package trust). That lists pieces, which
 // join to three streams: the state, the carry of all else that later verdicts depend on, and a count of
-// entries for each holder. All is a pure function of the log and the records. docs/bases-format.md is the specification.
+// entries for each holder. All is a pure function of the log and the records. docs/spec/bases.md is the specification.
 package bases
 
 import (

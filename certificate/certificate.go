@@ -5,7 +5,7 @@
 // the trustees approved the result, and that its witnesses will cosign no
 // rival. It lists every verdict, or comes with a file of them. That those verdicts, and the state, follow
 // from the log is the one thing that needs the log itself: `cadastre verify
-// --log` replays it. docs/certificate.md gives the format and each check.
+// --log` replays it. docs/spec/certificate.md gives the format and each check.
 //
 // This package does no I/O and reads no clock.
 package certificate

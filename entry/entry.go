@@ -1,4 +1,4 @@
-// Package entry defines the bytes of the log's entries. docs/entries.md is the
+// Package entry defines the bytes of the log's entries. docs/spec/entries.md is the
 // specification.
 //
 // The first byte of an entry is its Type. A change is laid out as

@@ -35,4 +35,4 @@ The first upgrade steps left them out. The manual now names them.
 - With other seeds, three of the model's comparisons stop for reasons that are no difference from the product. One lacks two cases that it requires, and one drafts a ruling that is refused (seed 91002).
   In the third, a held-back record order undoes a later one under versions 3 and 4 (seed 91009). 0.14.0 fails there in the same way.
   The earlier order was for the pool, and the later for a holder that had the numbers in between. Those versions rank a record's orders for each holder apart, so this is the `late-order` that the rules describe.
-  It needs the later order to be logged under version 3 or 4, and [old logs](../docs/old-logs.md#what-a-recovery-can-lose-of-old-entries) now has its row. Versions 5 to 8 pass that seed, and 7 and 8 each passed 128 seeds from 91000.
+  It needs the later order to be logged under version 3 or 4, and [old logs](../docs/spec/old-logs.md#what-a-recovery-can-lose-of-old-entries) now has its row. Versions 5 to 8 pass that seed, and 7 and 8 each passed 128 seeds from 91000.

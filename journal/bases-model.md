@@ -1,6 +1,6 @@
 # A second verifier of bases
 
-A base's bytes are signed, and fixed for ever once released. Until now only the program that writes them had read them, so nothing showed that [the specification](../docs/bases-format.md) was enough, or that the bytes depend on the log and the records alone.
+A base's bytes are signed, and fixed for ever once released. Until now only the program that writes them had read them, so nothing showed that [the specification](../docs/spec/bases.md) was enough, or that the bytes depend on the log and the records alone.
 
 ## Method
 

@@ -4,7 +4,7 @@
 
 A trustee with an empty laptop replays the whole log: 65 GB at 600 million changes, or nine hours at 15 Mbit/s. A check should start from a point that a quorum has checked.
 A state alone gives the right state root from there, and the wrong quarantine root and verdict index. A saved replay has enough, but differs between machines, so three trustees could not sign one.
-[The format](../docs/bases-format.md) is what was left after going through a replay's result field by field.
+[The format](../docs/spec/bases.md) is what was left after going through a replay's result field by field.
 
 | A result has | In a base | Why |
 |---|---|---|

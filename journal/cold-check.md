@@ -2,7 +2,7 @@
 
 ## The problem
 
-A trustee with an empty laptop read the whole log: 398 s for 6 million changes at 15 Mbit/s, and so about ten hours for 600 million. A [base](../docs/bases-format.md) removes the entries before it. But an audit had other costs that grew with the log's age, and its saved progress is believed by four commands that must believe only the founding record.
+A trustee with an empty laptop read the whole log: 398 s for 6 million changes at 15 Mbit/s, and so about ten hours for 600 million. A [base](../docs/spec/bases.md) removes the entries before it. But an audit had other costs that grew with the log's age, and its saved progress is believed by four commands that must believe only the founding record.
 
 ## Where progress from a base is kept
 

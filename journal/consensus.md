@@ -217,7 +217,7 @@ searches further back, the node drops its Raft log and starts again.
 ## Admission at release 0.14.0
 
 A new leader seals nothing until its newest checkpoint has a quorum of votes and of mirrors. So a leader that lacks saved
-history stalls, cannot fork the witnesses, and [takes that history back](../docs/consensus.md#lost-rounds). It admits nothing before a quorum has cosigned that checkpoint or the one before,
+history stalls, cannot fork the witnesses, and [takes that history back](../internal/node/replica/doc.go). It admits nothing before a quorum has cosigned that checkpoint or the one before,
 since it judges a transfer's expiry by the witnesses' timestamps, and uses its own clock only within the bounds that those give.
 
 A refusal that blames the change waits until the state that it was judged on is saved, and a majority
@@ -241,7 +241,7 @@ of its peers ends. With five replicas, it ends on any of these:
 | Three that have caught up since their own start | Any majority that included this node included one of them. |
 | Two, and after 1 s a quorum of witnesses that has cosigned nothing beyond what they hold or can fetch | Everything saved is within reach. The term then leaps by 2^20 times a random number from 1 to 65,536, so that what the absent two decided in private gives way. |
 
-Replicas that lost their disks know no term. So a leap starts from the highest that 10 of the answering witnesses [report](../docs/witness.md#terms), if that is above the replicas' own.
+Replicas that lost their disks know no term. So a leap starts from the highest that 10 of the answering witnesses [report](../internal/node/witness/doc.go), if that is above the replicas' own.
 If the absent two's term never reached 10 of those, the leap can land below it.
 
 The node never votes in the highest term that it heard, nor for a log behind the longest. It does not
@@ -261,7 +261,7 @@ already have shown it to the cosigners, and those requests can arrive late. A wi
 will not vote for the new leader's *rival* round. If too many voted for each, neither would get a quorum, and writes would stop.
 In an epoch of the old kind, the same goes for cosignatures, and for mirrors.
 
-**The new leader shuts the old one out first.** Cosigners refuse [earlier terms](../docs/witness.md#terms). Before a new leader seals anything, it has a quorum
+**The new leader shuts the old one out first.** Cosigners refuse [earlier terms](../internal/node/witness/doc.go). Before a new leader seals anything, it has a quorum
 vote for the checkpoint that it inherited. That quorum has not voted for the lost round and now never will, so it is free for the rival.
 
 **Nobody can pass a lost round on.** A cosigner that has heard a term is not moved by a request with none.

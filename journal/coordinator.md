@@ -89,7 +89,7 @@ To save those, shards would have to fork on their workers, which was not built. 
 `bench recover` runs on the coordinator, with the witnesses and mirrors, which take 43 ports from `--listen` up. You start the workers and the new replicas.
 
 1. Write [the history in parts](#a-history-in-parts), the last on the coordinator. Give each worker a replica's and a mirror's copy, with
-   [every Nth segment](../docs/workers.md#where-the-log-comes-from). One worker needs all five replicas' copies.
+   [every Nth segment](../docs/audit.md#where-the-log-comes-from). One worker needs all five replicas' copies.
 2. Make the workers', replicas', auditor's and new log keys, and a certificate with `cadastre-drill certs`. Set `SSL_CERT_FILE` everywhere.
 3. On each worker, empty the page cache and start `cadastre worker`.
 4. Run the command below. It writes `D/run/trust`, and waits.

@@ -24,7 +24,7 @@ The manual grew too, from 66,700 words to 72,000.
 
 ## Known issues
 
-Of 56 tests of known issues, 48 ended. They were fixed, became passing tests of a [limit](../docs/limits.md), moved to [old logs](../docs/old-logs.md), or went with a cut. Each has its entry among the [bugs](bugs/README.md).
+Of 56 tests of known issues, 48 ended. They were fixed, became passing tests of a [limit](../docs/limits.md), moved to [old logs](../docs/spec/old-logs.md), or went with a cut. Each has its entry among the [bugs](bugs/README.md).
 Eight stay: four that [no bound on wide changes](rules-8-model.md) could end safely, the cut behind the latest record, the voted round with no copy, the lone node's word, and updates past 2 s.
 Testers of this release added four, so [the list](../KNOWN-ISSUES.md) has twelve.
 

@@ -46,5 +46,5 @@ What is left after the fence is about the size of the three signed copies of the
 
 Every directory's documents are hashed. For any that none holds, nodes are asked in turn until one has them, so nothing is said of the other nodes.
 
-A node can prove that it still holds documents. An audit that downloads them keeps their [digests](../docs/storage.md#over-http) under eight secret nonces, in `DIR/documents.tokens`.
+A node can prove that it still holds documents. An audit that downloads them keeps their [digests](../internal/store/archive/doc.go) under eight secret nonces, in `DIR/documents.tokens`.
 Each later check spends one nonce, and downloads only what the node fails to prove. Audits leave three for a recovery, so every sixth audit downloads everything, as `--scan` always does.

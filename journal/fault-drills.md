@@ -854,7 +854,7 @@ verifier with the product. It counts cosignatures, hashes the log and replays ch
 | | What it demands of a record |
 |---|---|
 | P1 | Each receipt has both quorums and proves the very bytes that were sent, at that index of the final log. Every replica and mirror gives back that log and each sale's evidence. Records read as the log says. No witness or mirror cosigns while its disk fails. |
-| P2 | Each answer's proof holds under the final log's seal at its checkpoint. A client's checkpoints never fall, across restarts too. Every checkpoint that a leader showed a cosigner, or an honest witness kept, is on the final log. The drill does not cause the [lost rounds](../docs/consensus.md#lost-rounds) that are not. |
+| P2 | Each answer's proof holds under the final log's seal at its checkpoint. A client's checkpoints never fall, across restarts too. Every checkpoint that a leader showed a cosigner, or an honest witness kept, is on the final log. The drill does not cause the [lost rounds](../internal/node/replica/doc.go) that are not. |
 | P3 | Answers after a recovery match a replay without the forgeries and what hung on them. The quarantine is exactly what that replay skips, and a later receipt says "set aside" for exactly those. Nothing is logged that no client sent, or that lacks a party's signature. |
 | P4 | Nothing new is acknowledged, and no recovery completes, without a quorum of witnesses; in the long outages, of mirrors or replicas too. If nothing else is wrong, every read succeeds, and from 5 s on each new change is refused within 2 s. Every answer is dated by the 25th newest good cosignature of a witness. |
 | P5 | Each logged transfer's seller held all of it. Each answer gives each number one holder, the log's. |

@@ -35,7 +35,7 @@ A recovery that goes on from an audit hashes the whole log again, and then check
 
 Under a ruling, 0.6.0 [replays once more](../docs/ruling.md#forgeries-that-a-ruling-makes-valid). The times are of the attack's first recovery. A longer log was not measured under a ruling.
 
-The peak is `bench serve --lookups 150000 --updates 2000 --duration 20s` on [4 million records](../docs/load.md), with 12 of 40 witnesses killed and no added delay.
+The peak is `bench serve --lookups 150000 --updates 2000 --duration 20s` on [4 million records](../docs/drill.md#load), with 12 of 40 witnesses killed and no added delay.
 Every update was saved, and no lookup failed.
 
 | At the peak, in milliseconds | 0.6.0 | 0.4.0 |
@@ -84,7 +84,7 @@ cadastre-drill bench recover --dir D --audit-first
 
 A recovery that goes on from an audit hashes the whole log again, and then checks every document again. So the time for which writes stop grows with the log.
 
-The peak is `bench serve --lookups 150000 --updates 2000 --duration 20s` on [4 million records](../docs/load.md), with 12 of 40 witnesses killed and no added delay.
+The peak is `bench serve --lookups 150000 --updates 2000 --duration 20s` on [4 million records](../docs/drill.md#load), with 12 of 40 witnesses killed and no added delay.
 Every update was saved, and no lookup failed.
 
 | At the peak, in milliseconds | 0.5.0 | 0.4.0 |
@@ -238,7 +238,7 @@ A recovery that goes on from an audit hashes the whole log again, and then check
 
 Those times are of the attack's first recovery.
 
-The peak is `bench serve --lookups 150000 --updates 2000 --duration 20s` on [4 million records](../docs/load.md), with 12 of 40 witnesses killed and no added delay.
+The peak is `bench serve --lookups 150000 --updates 2000 --duration 20s` on [4 million records](../docs/drill.md#load), with 12 of 40 witnesses killed and no added delay.
 Every update was saved, and no lookup failed.
 
 | At the peak, in milliseconds | 0.7.0 | 0.4.0 |
@@ -733,7 +733,7 @@ These are three runs of a9099a78, in turn with 0.7.0. `internal/drill/time-write
 | No fault | 1.08, 1.04, 1.06 | 0.57, 0.57, 0.57 |
 | The leader is killed | 1.34, 1.18, 1.29 | 0.99, 0.95, 1.67 |
 | It is frozen | 1.48, 1.33, 1.49 | 2.00, 1.66, 1.88 |
-| Its [site](../docs/load.md#with-faults) is frozen for 3 s | 1.33, 1.50, 1.29 | 1.39, 1.48, 1.43 |
+| Its [site](../docs/drill.md#with-faults) is frozen for 3 s | 1.33, 1.50, 1.29 | 1.39, 1.48, 1.43 |
 | That loses its power, and returns | 1.32, 1.48, 1.40 | 2.31, 1.97, 2.21 |
 
 `internal/drill/time-reads.sh` describes each mode. These are three runs of c301d2fb in turn, with a million records, or 4 million for `cache`.

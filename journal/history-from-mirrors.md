@@ -54,7 +54,7 @@ Both nodes refuse the whole request, and never end a history early: `TestAHistor
 
 ## The search at release 0.14.0
 
-Where a replica lacks the entries or their index, it asks all [mirrors](../docs/mirror.md#calls) to search. It proves each entry against its own tree,
+Where a replica lacks the entries or their index, it asks all [mirrors](../internal/node/mirror/doc.go) to search. It proves each entry against its own tree,
 and gives all that any of them found, down to where a quorum of them, and at least two, have looked. So one false mirror hides nothing, and `history` works as soon as a recovered replica serves.
 If too few answer within 5 s, the replica reads its own disk and any directory among its seed's `copies`. That is slow, and it refuses what it has not fetched yet.
 A replica asks for 8 pages at once, 2 for each address, and answers `busy` if too many wait.

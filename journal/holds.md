@@ -87,7 +87,7 @@ signs it afresh in that epoch. A witness of 0.7.0 keeps nothing, and so counts a
 ## The protocol at release 0.14.0
 
 The pause and the [holds](../docs/replica.md#holds) are one list, which the leader enforces from a copy in Raft. Its home is
-[with the witnesses](../docs/witness.md#holds): an operator is answered once a quorum has stored an edition with the edit. A new leader asks them beside its first round,
+[with the witnesses](../internal/node/witness/doc.go): an operator is answered once a quorum has stored an edition with the edit. A new leader asks them beside its first round,
 takes any later edition, and admits nothing while more are silent than a quorum can spare. Until that round is cosigned, it dates a new hold by their HTTP `Date`.
 
 The list also carries the replicas' replacements, each encrypted under its old key. Every replica reads it at its start, and takes those that one of its peers signed.

@@ -1,6 +1,6 @@
 # Distant replicas, and a leader that limps
 
-The last figures are in [figures](figures.md#distant-and-limping-replicas), and the rules in [consensus](../docs/consensus.md#who-leads).
+The last figures are in [figures](figures.md#distant-and-limping-replicas), and the rules in [consensus](../internal/node/replica/doc.go).
 
 ## Why writes did not resume
 

@@ -63,7 +63,7 @@ So the feed is slower, and that is the price of a bound. Before, the clock stopp
 ## The leader's calls at release 0.14.0
 
 The leader calls `/add-checkpoint`, `/add-cosigned` and `/add-documents` at once, then `/add-entries`, and `/add-votes` as soon as it has the votes. The later of those two gets the cosignature.
-While the votes [wait for a copy](../docs/consensus.md#rounds), `/add-entries` does not wait for the replies. If a proxy refuses a large body, the leader sends it in parts, of 1 MiB down to 16 KiB.
+While the votes [wait for a copy](../internal/node/replica/doc.go), `/add-entries` does not wait for the replies. If a proxy refuses a large body, the leader sends it in parts, of 1 MiB down to 16 KiB.
 
 ## Dead branches at release 0.14.0
 

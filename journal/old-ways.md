@@ -65,4 +65,4 @@ Every test of a version in `rules`, `verdict` and `replay` stays, as does the fi
 | Earlier programs miss an edit that found no slot | Those programs are not supported, and its test showed nothing |
 
 Eight more are not fixed, but no new entry can meet them: the cut and the unwitnessed round of the old kind, a hidden edit, a hidden record, an ended set that comes back,
-a sale beside an unrelated order, an unapproved name, and two pages at one address. [Old logs](../docs/old-logs.md) lists them, and passing tests pin their verdicts.
+a sale beside an unrelated order, an unapproved name, and two pages at one address. [Old logs](../docs/spec/old-logs.md) lists them, and passing tests pin their verdicts.

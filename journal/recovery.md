@@ -82,7 +82,7 @@ Version 2 also ends the claims of what a recovery undid. Its first implementatio
 
 An update is saved when a quorum of witnesses has cosigned it. Any two quorums share more witnesses than may lie, so one of the answers in step 4 is from an honest witness that cosigned it. That witness's last checkpoint extends everything that it cosigned, and the head extends that.
 
-If answers within the head are less than a quorum, each tree outside the head must be [proven unsaved](../docs/trust.md#what-the-answers-prove), by a quorum of witnesses or by every mirror. A saved update is at a quorum of the mirrors, of which one may lie, so fewer would not do. `verify` says whether that is proven, and lists each range and branch that was given up.
+If answers within the head are less than a quorum, each tree outside the head must be [proven unsaved](../docs/spec/trust.md#what-the-answers-prove), by a quorum of witnesses or by every mirror. A saved update is at a quorum of the mirrors, of which one may lie, so fewer would not do. `verify` says whether that is proven, and lists each range and branch that was given up.
 
 If no quorum of witnesses is shown to have signed the head or an extension of it, `verify` says which entries are not proven to have been witnessed. Mirrors' answers do not count for that. A record's `escrow` does, since a quorum of witnesses voted for what the mirrors cosigned.
 

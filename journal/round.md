@@ -147,13 +147,13 @@ That host withheld 10 to 20% of the cores, so both builds carried only 120,000 t
 
 ## The steps at release 0.14.0
 
-The votes are asked for once four of five replicas have the round, or else a mirror has. So a lost disk leaves a copy [in reach](../docs/consensus.md#lost-rounds). They go without one only if a quorum of mirrors keeps a lost round.
+The votes are asked for once four of five replicas have the round, or else a mirror has. So a lost disk leaves a copy [in reach](../internal/node/replica/doc.go). They go without one only if a quorum of mirrors keeps a lost round.
 
 If steps 1 and 2 take longer than both 200 ms and two Raft commits, rounds *overlap*: the next round is sealed once the last is escrowed. At most two are open.
 The later round never waits for the earlier, since its note saves both.
 
 An epoch of the [old kind](../docs/concepts.md#epochs) has one step: witnesses and mirrors all
-cosign at once, every 500 ms. [Witnesses](../docs/witness.md#a-round) has the cosigners' side of both.
+cosign at once, every 500 ms. [Witnesses](../internal/node/witness/doc.go) has the cosigners' side of both.
 
 If the leader dies before a majority has the round, its changes pass to the next. Later, that one takes the steps that are left. A replica with no leader puts the last note together from the cosigners.
 

@@ -2,7 +2,7 @@
 
 A model that had read neither the implementation nor its design extended the [reference model](reference-model.md) from the manual. It read `go doc` only to connect the comparison.
 
-The reference model now also computes the state root from [the state's format](../docs/state.md). Overlooking changes only the writes of holders and contacts, which were not compared before, and the sizes and expiry rows of sets show only in the root.
+The reference model now also computes the state root from [the state's format](../docs/spec/state.md). Overlooking changes only the writes of holders and contacts, which were not compared before, and the sizes and expiry rows of sets show only in the root.
 
 ## What was compared
 

@@ -1,6 +1,6 @@
 # Version 7 of the rules: the design
 
-**State: designed, attacked three times, and built.** [Rules](../docs/rules.md#as-sets), [entries](../docs/entries.md#set-changes) and [state](../docs/state.md) specify it, and this file gives the reasons. A version is kept for ever, so this one gathers every fix of the bug round that needs new rules. It adds no feature.
+**State: designed, attacked three times, and built.** [Rules](../docs/spec/rules.md#as-sets), [entries](../docs/spec/entries.md#set-changes) and [state](../docs/spec/state.md) specify it, and this file gives the reasons. A version is kept for ever, so this one gathers every fix of the bug round that needs new rules. It adds no feature.
 Logs of versions 1 to 6 keep their verdicts and roots.
 
 | Part | Ends |

@@ -1,6 +1,6 @@
 # Version 8 of the rules
 
-[Rules](../docs/rules.md#put-contact), [entries](../docs/entries.md) and [state](../docs/state.md) specify it, and this file gives the reasons. Logs of versions 1 to 7 keep their certified verdicts and roots.
+[Rules](../docs/spec/rules.md#put-contact), [entries](../docs/spec/entries.md) and [state](../docs/spec/state.md) specify it, and this file gives the reasons. Logs of versions 1 to 7 keep their certified verdicts and roots.
 The specification came first. A model that never read the implementation [extended the reference model from it, and attacked it](rules-8-model.md).
 
 | Problem | How it was known | Rule |

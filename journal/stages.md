@@ -125,4 +125,4 @@ The remainder is the holdings, the trie, the judge and system calls. [Figures](.
 The stages stop at the epoch that adopts version 7. The rules convert the state that they give, and they go on from that.
 
 `stage` defines the values that pass between them. Those are flat, so `worker` can run the scan and the shards of records
-on [other machines](../docs/workers.md). A short tail is not replayed this way: it is applied to the trie of an earlier result, which can also check seals.
+on [other machines](../docs/audit.md#workers). A short tail is not replayed this way: it is applied to the trie of an earlier result, which can also check seals.

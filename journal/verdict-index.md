@@ -8,7 +8,7 @@ The `watch` of 0.7.0 read the log back to the first entry that was set aside: ov
 ## The design
 
 The record commits to a second tree. Each change that was set aside has a row for each holder that it names and one for its range. Every node commits to the lowest key, the highest key and the newest entry below it,
-and a proof opens just the nodes that could match. [The format](../docs/certificate.md#the-index-of-verdicts) is short, and one function decides both what the prover opens and what the verifier demands.
+and a proof opens just the nodes that could match. [The format](../docs/spec/certificate.md#the-index-of-verdicts) is short, and one function decides both what the prover opens and what the verifier demands.
 
 Nothing new is sent to a mirror or stored. It has the verdicts and the log, so it makes the index when it is first asked, and checks it against the record.
 A member whose record has no index runs the same code for itself, so both ways print the same.

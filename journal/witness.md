@@ -158,7 +158,7 @@ A witness cannot tell whether its disk is old, so it treats every start as if it
 4. The **floor** is the largest checkpoint that more witnesses list than may lie: 10 of 40. There is
    none if they do not agree on any. What a witness cosigned under another record for that epoch does not count.
 5. The first checkpoint that it then cosigns must extend both its own last one and the floor. Until then its votes must extend the floor too.
-6. The floor may be a [lost round](../docs/consensus.md#lost-rounds). So while it refuses checkpoints, it surveys again, after 5 s and then at up to
+6. The floor may be a [lost round](../internal/node/replica/doc.go). So while it refuses checkpoints, it surveys again, after 5 s and then at up to
    a minute. A checkpoint at least as large that a quorum lists becomes the floor.
 
 Each witness needs its own fresh answers, so a start of 1,000 at once takes at least 625,000 calls.

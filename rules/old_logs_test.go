@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// These pin what docs/old-logs.md says. A recovery skips a forgery, so they apply what a misled holder signed to a state that never had it.
+// These pin what docs/spec/old-logs.md says. A recovery skips a forgery, so they apply what a misled holder signed to a state that never had it.
 
 // onlySince requires a property under the newest rules, and its lack under an old version, whose entries must replay as they did.
 func onlySince(t *testing.T, old uint64, issue string, holds func(*leader) bool) {

@@ -1,4 +1,4 @@
-// Package rules decides what a log entry does to the registry. docs/rules.md
+// Package rules decides what a log entry does to the registry. docs/spec/rules.md
 // is the specification.
 //
 // Validity (Apply) is one deterministic function of the prior state, run by

@@ -18,7 +18,7 @@ const (
 
 var oldPageFields = [...]string{"as-set-page-1", "as-set-page-2", "as-set-page-3"}
 
-// hashedField is Field(text) of docs/rules.md.
+// hashedField is Field(text) of docs/spec/rules.md.
 func hashedField(text string) string {
 	sum := sha256.Sum256([]byte(text))
 	return oldSetPrefix + hex.EncodeToString(sum[:8])

@@ -1,5 +1,5 @@
 // Package state is the registry's state: its holders, holdings and records,
-// laid out in one Merkle trie whose root each seal holds. docs/state.md is the
+// laid out in one Merkle trie whose root each seal holds. docs/spec/state.md is the
 // specification.
 //
 // Every holding and record sits at the longest prefix that covers its range.

@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// This file holds the bytes of each value, as docs/state.md specifies them.
+// This file holds the bytes of each value, as docs/spec/state.md specifies them.
 
 var errRange = errors.New("a number is out of range")
 

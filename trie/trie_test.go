@@ -183,7 +183,7 @@ func TestOnlyTheTrueProofIsAccepted(t *testing.T) {
 	}
 }
 
-// The bytes here are written out from docs/state.md.
+// The bytes here are written out from docs/spec/state.md.
 func TestHashesAndProofsKeepTheirPublishedForm(t *testing.T) {
 	sum := func(s string) string {
 		h := sha256.Sum256([]byte(s))

@@ -25,5 +25,5 @@
 // checkpoint of a closed epoch. Its age gives it away.
 //
 // Statements are plain text, so that trustees can sign them offline and apart.
-// docs/trust.md gives the formats.
+// docs/spec/trust.md gives the formats.
 package trust

@@ -1,5 +1,5 @@
 // Package verdict explains the entries that a replay skipped, and commits to
-// the explanations with the quarantine root. docs/rules.md is the specification.
+// the explanations with the quarantine root. docs/spec/rules.md is the specification.
 package verdict
 
 import (

@@ -1,4 +1,4 @@
-// Encodes and signs changes, as docs/entries.md specifies them.
+// Encodes and signs changes, as docs/spec/entries.md specifies them.
 import { createHash, createPrivateKey, createPublicKey, sign } from 'node:crypto';
 import { isIPv4, isIPv6 } from 'node:net';
 

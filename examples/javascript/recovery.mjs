@@ -20,7 +20,7 @@ export function readRecords({ epoch, digest }, file) {
   return records;
 }
 
-// Each name's byte is its place, counting from 1 (docs/rules.md).
+// Each name's byte is its place, counting from 1 (docs/spec/rules.md).
 const CLASSES = ['unauthorized', 'superseded', 'voided', 'dependent', Symbol('unused'), 'inapplicable'];
 const FAULTS = [
   'malformed', 'unsigned', 'wrong-context', 'future-stamp', 'expired', 'no-authority', 'stolen-key',

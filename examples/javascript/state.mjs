@@ -1,4 +1,4 @@
-// Reads state proofs, as docs/state.md specifies them: enough to learn who
+// Reads state proofs, as docs/spec/state.md specifies them: enough to learn who
 // holds one number, and the context that changes are signed for.
 import { join, need, number, sha256 } from './change.mjs';
 

@@ -7,7 +7,7 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// Released certificates sign this verdict. See docs/old-logs.md and journal/bugs/rules-recovery-drops-an-unrelated-sale.md.
+// Released certificates sign this verdict. See docs/spec/old-logs.md and journal/bugs/rules-recovery-drops-an-unrelated-sale.md.
 func TestOldRulesStillDropASaleWithAnUnrelatedOrder(t *testing.T) {
 	const voiding = "void later\nrecover registrar2"
 	sale := func(ending string) *verdict.Verdict {

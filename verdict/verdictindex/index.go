@@ -1,5 +1,5 @@
 // Package verdictindex commits to a recovery's verdicts by holder and by range, so that a
-// member can be shown its own, with proof that none is left out. docs/certificate.md
+// member can be shown its own, with proof that none is left out. docs/spec/certificate.md
 // has the format.
 //
 // Each change that was set aside has a row for every holder that it names, and one for its

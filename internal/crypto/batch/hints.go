@@ -12,7 +12,7 @@ import (
 const MostHinted = 1 << 17
 
 // A Hinter makes hints, which save a Verifier a square root for each signature.
-// docs/signatures.md gives their format. The zero value is ready to use, by one goroutine.
+// docs/spec/signatures.md gives their format. The zero value is ready to use, by one goroutine.
 type Hinter struct {
 	curve   curve.Workspace
 	decoder entry.Decoder

@@ -22,13 +22,24 @@ func read(t *testing.T, path string) string {
 	return string(text)
 }
 
-func pages(t *testing.T) []string {
+// manual returns every page under docs/, the specification's too.
+func manual(t *testing.T) (docs []string) {
 	t.Helper()
-	docs, err := filepath.Glob(root + "/docs/*.md")
+	err := fs.WalkDir(os.DirFS(root), "docs", func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, ".md") {
+			docs = append(docs, root+"/"+path)
+		}
+		return err
+	})
 	if err != nil || len(docs) == 0 {
 		t.Fatal("no pages:", err)
 	}
-	return append(docs, root+"/README.md", root+"/CHANGELOG.md", root+"/KNOWN-ISSUES.md")
+	return docs
+}
+
+func pages(t *testing.T) []string {
+	t.Helper()
+	return append(manual(t), root+"/README.md", root+"/CHANGELOG.md", root+"/KNOWN-ISSUES.md")
 }
 
 var (

@@ -8,7 +8,7 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// Honest leaders logged the same, so it raises no alarm: see docs/old-logs.md.
+// Honest leaders logged the same, so it raises no alarm: see docs/spec/old-logs.md.
 func TestAnAuditListsAnUnapprovedNameOfOldRules(t *testing.T) {
 	s := newSceneUnder(t, 4)
 	s.logAs(site.Must(sig.ReadKeyFile(s.path("victim.key"))), &entry.SetFields{Holder: victim, Fields: entry.Fields{}.With("name", "A Central Bank")})

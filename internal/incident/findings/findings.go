@@ -1,7 +1,3 @@
-// Package findings is the result of an audit as data: its types, its files and its text.
-//
-// The other packages of an audit each fill in their part of one Findings. Those who only ask
-// about an incident need nothing but Read or Skim. docs/findings.md describes each key.
 package findings
 
 import (
@@ -33,7 +29,7 @@ import (
 // Version is that of the findings which this release writes and reads.
 const Version = 1
 
-// Findings are all that an audit learned. docs/findings.md describes each key.
+// Findings are all that an audit learned. The package comment describes each key.
 type Findings struct {
 	Summary
 

@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/internal/incident/recovery"
 )
 
-// These pin what docs/old-logs.md says of rounds that earlier releases cosigned.
+// These pin what docs/spec/old-logs.md says of rounds that earlier releases cosigned.
 
 func TestAFloodThatWasCosignedInTheOldKindOfEpochLeavesOnlyACut(t *testing.T) {
 	s := startOld(t, history.Standard)

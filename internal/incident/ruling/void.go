@@ -118,5 +118,5 @@ func (v *voiding) byStretch(ctx context.Context, stretch rules.Stretch, all iter
 		}
 	}
 	return nil, fmt.Errorf(`the irregular changes from entry %d up to %d are too entangled with ones that may be honest for --irregular void: `+
-		`rule on them with "void_irregular", which docs/irregular.md describes, or keep them`, stretch.First, stretch.End)
+		`rule on them with "void_irregular", which docs/ruling.md describes, or keep them`, stretch.First, stretch.End)
 }

@@ -1,17 +1,3 @@
-// Package mirror keeps a copy of the log beyond the reach of the registry's own
-// keys, and cosigns "I hold these entries". It has the server, and the Pusher
-// that a leader or a recovery feeds it with.
-//
-// The server is c2sp.org/tlog-mirror over an archive. It cosigns through a
-// witness's store, so fences, epochs and relearning are a witness's. It demands
-// two more things before it cosigns: the documents that new entries name, and a
-// quorum of witnesses' votes for the round. So the mirrors' cosignatures tell a
-// witness that the round has no rival, and that its entries survive. In an epoch of
-// the old kind it wants the witnesses' cosignatures for its previous round instead.
-//
-// A mirror never destroys entries that may have been saved. When a recovery or a rival
-// round leaves its branch behind, it sets that branch aside as an archive of its own.
-// docs/mirror.md describes the calls.
 package mirror
 
 import (

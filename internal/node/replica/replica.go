@@ -1,17 +1,3 @@
-// Package replica is one of the servers that keep the registry.
-//
-// The leader admits changes against a speculative state and seals them into a
-// round. A round then takes two trips through Raft:
-//
-//  1. The round itself. Every replica checks it and appends it to its log. It is
-//     now open: certain to stay, so witnesses never see two branches, but not
-//     yet shown to readers.
-//  2. Its cosignatures, from a quorum of witnesses and mirrors. It is now saved:
-//     readers see its state, and its signers get their receipts.
-//
-// Saved history proves itself, so Raft is needed only to agree on the next
-// round. A replica that is behind, for whatever reason, takes the newest fully
-// cosigned checkpoint from any peer and checks what it fetches against that.
 package replica
 
 import (

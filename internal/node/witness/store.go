@@ -1,12 +1,3 @@
-// Package witness is a cosigner's disk and its HTTP server.
-//
-// A [Store] makes package gate's decisions durable before anything is signed. It
-// holds only signed checkpoints and the trustees' statements: no key, and nothing
-// that depends on one. Its history is thinned as it ages, from every checkpoint to
-// one an hour. It takes the time as an argument, so a simulation can drive it.
-//
-// A mirror cosigns through a Store too, and mounts the same [Routes].
-// docs/witness.md describes the files and the calls.
 package witness
 
 import (

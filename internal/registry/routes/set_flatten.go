@@ -7,7 +7,7 @@ import (
 	"meridian.example/cadastre/number"
 )
 
-// Flatten and Data.Read are part of validity: "Converting AS sets" in docs/rules.md.
+// Flatten and Data.Read are part of validity: "Converting AS sets" in docs/spec/rules.md.
 // What they make of a set's stored fields must never change, and a test in package rules pins it.
 
 // A FlatSet is a stored set with its edits applied and its pages read.

@@ -24,7 +24,7 @@ func NamesAPlace(written entry.Fields) bool {
 }
 
 // MovedAside returns new fields for the edits and the page that a change would overwrite among the old ones, and does not mean to end.
-// It is part of validity ("Displaced edits and pages" in docs/rules.md), so it goes by bytes and uses none of the readers' parsers.
+// It is part of validity ("Displaced edits and pages" in docs/spec/rules.md), so it goes by bytes and uses none of the readers' parsers.
 func MovedAside(old, written map[string]string, isMerge bool) map[string]string {
 	moved := map[string]string{}
 	moveTo := func(field, value string) bool {

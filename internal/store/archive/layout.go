@@ -1,21 +1,3 @@
-// Package archive is the one directory layout that holds a registry's history.
-// A replica's data, a mirror's data, a backup and a seed are all archives:
-//
-//	archive      the layout's version
-//	log/         segments, the tree file and the tail (package logstore)
-//	documents/   packs and the list of erasures (package document)
-//	epochs/      the trustees' records, one file each
-//	checkpoint   the newest fully cosigned checkpoint
-//	state        optional: a snapshot of the state
-//	quarantine   optional: the latest recovery's verdicts
-//	copies       optional: where to fetch what is absent
-//
-// A seed is the archive from which nodes start an epoch. It may lack old
-// segments and documents, which Maintain then fetches and checks.
-//
-// An Archive is a node's own, and is written to. A Copy is anyone else's, on
-// disk or behind a URL, and is only read. Neither is believed on its epoch or
-// its holes: the records that verify under the trust file decide those.
 package archive
 
 import (

@@ -1,7 +1,7 @@
 // Package basestore holds vouches, and the descriptions and pieces of bases: in a Folder, or
 // at a mirror (remote.go). Neither is believed. A description or piece is checked against its
 // hash whenever it is read, and the caller has package trust count the vouches.
-// docs/bases-format.md describes the files and the calls.
+// docs/spec/bases.md describes the files and the calls.
 package basestore
 
 import (

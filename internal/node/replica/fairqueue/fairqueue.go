@@ -1,7 +1,7 @@
 // Package fairqueue is where requests wait at a replica until the leader can take them, and so
 // where an overload shows first. Clients take turns, and those that ask too much are refused on arrival.
 //
-// It has no clock and no lock. docs/consensus.md explains the rules.
+// It has no clock and no lock. Package replica explains the rules.
 package fairqueue
 
 import (

@@ -1,6 +1,6 @@
 // Package lead holds a replica's decisions on leading: when to refuse writes,
 // when to hand over, what to do about a round that may have been lost, and when
-// a change is in doubt. docs/consensus.md explains the rules.
+// a change is in doubt. Package replica explains the rules.
 //
 // It has no clock, disk or socket. The replica reports what happened and when,
 // and carries out what comes back. Times count from the start of the leadership.

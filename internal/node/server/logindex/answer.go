@@ -17,7 +17,7 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// Path is where a mirror searches its log for a replica. docs/mirror.md has the format.
+// Path is where a mirror searches its log for a replica. Package mirror has the format.
 const Path = "/archive/history/v1"
 
 // A question is a Request about one tree. A mirror on another branch must refuse

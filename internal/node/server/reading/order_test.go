@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// Records rank by their extents, as docs/state.md says, and not by their pieces. Either order hides something: see journal/bugs/whois-hides-pieces-of-a-split-record.md.
+// Records rank by their extents, as docs/spec/state.md says, and not by their pieces. Either order hides something: see journal/bugs/whois-hides-pieces-of-a-split-record.md.
 func TestWhoisRanksAPieceByItsRecordAsALookupDoes(t *testing.T) {
 	r := servertest.Sample(t)
 	r.Describe("BETA", entry.KindAssignment, "10.2.1.0/24", "netname", "MALL")

@@ -1,5 +1,5 @@
 // Package clock is the format in which a witness says when it cosigned what: pages of
-// rows, each under one signature. docs/witness.md describes the call.
+// rows, each under one signature. Package witness describes the call.
 package clock
 
 import (

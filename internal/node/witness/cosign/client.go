@@ -4,7 +4,7 @@
 //
 // Any cosigner may lie, hang or send garbage. So every reply is limited in size
 // and time, and nothing signed is returned before it has been verified.
-// docs/witness.md describes the calls.
+// Package witness describes the calls.
 package cosign
 
 import (

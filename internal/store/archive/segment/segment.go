@@ -11,7 +11,7 @@
 // whatever decodes, and its caller hashes that against a tree that it trusts.
 // Files are shared between copies by hard link, so a segment is only ever
 // replaced, never changed, but by Append and Extend, which first end any sharing.
-// docs/storage.md gives the byte layout.
+// Package archive gives the byte layout.
 package segment
 
 import (

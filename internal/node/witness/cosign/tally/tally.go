@@ -1,5 +1,5 @@
 // Package tally holds a leader's decisions within one round: what to ask each
-// cosigner for next, and when the checkpoint is saved. docs/consensus.md explains the round.
+// cosigner for next, and when the checkpoint is saved. Package replica explains the round.
 //
 // It has no clock, disk or socket, and checks no signature. Its owner reports the
 // verified replies and the time that has passed. The scenarios are in testdata.
