@@ -75,7 +75,7 @@ func reviewRecord(r *trust.Record, chain *trust.Chain) (*Review, error) {
 	}
 	review := &Review{Statement: r, Config: &e.Record.Config, Changes: e.Record.Config.Changes(&r.Config), registry: chain.ID()}
 	if r.Kind == trust.Recovery {
-		review.Changes = append(review.Changes, registrarChanges(chain.UpTo(e.Number).Registrars(), r.Pool)...)
+		review.Changes = append(review.Changes, RegistrarChanges(chain.UpTo(e.Number).Registrars(), r.Pool)...)
 	}
 	closing := chain.UpTo(e.Number)
 	review.Changes = append(review.Changes, droppedBases(closing, r)...)
@@ -194,13 +194,14 @@ func (r *Review) describe(text, effect string) string {
 			text += "\n" + part
 		}
 	}
-	return fmt.Sprintf("%s\nDigest: %s\nCompare it with the other trustees, by a channel that the registry does not run.\n%s\n",
-		text, Digest(r.Statement), r.Progress())
+	digest := Digest(r.Statement)
+	return fmt.Sprintf("%s\nDigest: %s\nWords:  %s\nCompare it with the other trustees, by a channel that the registry does not run.\n%s\n",
+		text, digest, Words(digest), r.Progress())
 }
 
-// registrarChanges lists how a recovery's registrar keys differ from those that
+// RegistrarChanges lists how a recovery's registrar keys differ from those that
 // the trustees last named, as Config.Changes does.
-func registrarChanges(before, after entry.Setup) (lines []string) {
+func RegistrarChanges(before, after entry.Setup) (lines []string) {
 	only := func(sign string, in, other entry.Setup) {
 		for _, c := range in.Contacts {
 			if !slices.Contains(other.Contacts, c) {

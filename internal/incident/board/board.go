@@ -1,0 +1,94 @@
+package board
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// A Board is the letters of one look at the mailbox, read against a chain.
+type Board struct {
+	Chain *trust.Chain
+	// Calls have passed Call.Check. There may be several, of which only people can tell the right one.
+	Calls []PostedCall
+	// Replies are by the key of a trustee of the chain's newest epoch.
+	Replies map[sig.PublicKey]PostedReply
+	// Problems say which letters were passed over, and why.
+	Problems []string
+}
+
+// A PostedCall is a Call with its envelope.
+type PostedCall struct {
+	*Call
+	From sig.PublicKey
+	Sent time.Time
+}
+
+// A PostedReply is a Reply with the time at which it was sent.
+type PostedReply struct {
+	*Reply
+	Sent time.Time
+}
+
+// New returns a board with no letters.
+func New(chain *trust.Chain) *Board {
+	return &Board{Chain: chain, Replies: map[sig.PublicKey]PostedReply{}}
+}
+
+// AddCall takes a commander's letter. An empty one has withdrawn its call.
+func (b *Board) AddCall(from sig.PublicKey, sent time.Time, body []byte) {
+	if len(body) == 0 {
+		return
+	}
+	call, err := ParseCall(body)
+	if err == nil {
+		err = call.Check(b.Chain)
+	}
+	if err != nil {
+		b.Problems = append(b.Problems, fmt.Sprintf("the letter of the commander %s is passed over: %.500q", from, err.Error()))
+		return
+	}
+	b.Calls = append(b.Calls, PostedCall{call, from, sent})
+}
+
+// AddReply takes a trustee's letter.
+func (b *Board) AddReply(from sig.PublicKey, sent time.Time, body []byte) {
+	trustees := b.Chain.Current().Config.Trustees
+	i := slices.IndexFunc(trustees, func(t trust.Trustee) bool { return t.Key == from })
+	if i < 0 {
+		return
+	}
+	reply, err := ParseReply(body)
+	if err != nil {
+		b.Problems = append(b.Problems, fmt.Sprintf("the letter of the trustee %s is passed over: %.500q", trustees[i].Name, err.Error()))
+		return
+	}
+	b.Replies[from] = PostedReply{reply, sent}
+}
+
+// Signed returns a copy of a fence or a record, with the good signatures that the replies have for it and for its order.
+// Only the trustee who made a signature can post it, so this is what a file from each of them would give.
+func (b *Board) Signed(s trust.Statement) trust.Statement {
+	var signed trust.Statement
+	switch s := s.(type) {
+	case *trust.Fence:
+		signed = new(*s)
+	case *trust.Record:
+		signed = new(*s)
+	}
+	*approvalsOf(signed) = slices.Clone(*approvalsOf(s))
+	order, isAdded := ceremony.Enclosed(s), false
+	for _, t := range b.Chain.Current().Config.Trustees {
+		if reply, ok := b.Replies[t.Key]; ok && reply.addTo(signed, order, t.Key) {
+			isAdded = true
+		}
+	}
+	if order != nil && isAdded {
+		_ = ceremony.Enclose(signed.(*trust.Record), order, nil) // the order has just been read from that briefing
+	}
+	return signed
+}

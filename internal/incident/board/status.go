@@ -1,0 +1,213 @@
+package board
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// A reply counts for FreshFor, which allows for clocks that differ by some minutes.
+const (
+	RepostEvery = 30 * time.Second
+	FreshFor    = 5 * time.Minute
+)
+
+// A Stage is how far an incident has come.
+type Stage string
+
+// The stages, in order. Writes are stopped from Fenced until Complete.
+const (
+	None     Stage = "none"     // nothing is proposed, and the first epoch is still open
+	Proposed Stage = "proposed" // the fence waits for signatures
+	Fenced   Stage = "fenced"   // it has them, and no record is drafted
+	Drafted  Stage = "drafted"  // the record waits for signatures
+	Opening  Stage = "opening"  // it has them
+	Complete Stage = "complete" // nothing is proposed, and the last recovery or upkeep has opened its epoch
+)
+
+// A Status is where one call stands.
+type Status struct {
+	Stage Stage `json:"stage"`
+	// Epoch is the newest that has opened.
+	Epoch uint64     `json:"epoch"`
+	Kind  trust.Kind `json:"kind,omitempty"`
+	// Reason, Commander and Words are the call's. Words are of the statement that is to be signed now.
+	Reason    string        `json:"reason,omitempty"`
+	Commander sig.PublicKey `json:"commander,omitzero"`
+	Words     string        `json:"words,omitempty"`
+
+	Quorum   int       `json:"quorum"`
+	Trustees []Trustee `json:"trustees"`
+	// Next says who must do what.
+	Next string `json:"next"`
+}
+
+// A Trustee is one line of a Status.
+type Trustee struct {
+	Name  string `json:"name"`
+	State State  `json:"state"`
+	// Detail is the check's progress, or the reason for State. It is safe to print.
+	Detail string `json:"detail,omitempty"`
+	// Ready says that the trustee's check has kept up with the log, under this very proposal.
+	Ready bool `json:"ready"`
+	// Signed is SignedRecord once there is a record, and until then SignedFence. Each signature has been checked.
+	Signed       bool `json:"signed"`
+	SignedFence  bool `json:"signed_fence"`
+	SignedRecord bool `json:"signed_record"`
+}
+
+// Ready names the trustees who are.
+func (s *Status) Ready() []string { return s.names(func(t Trustee) bool { return t.Ready }) }
+
+// Signed names those who have signed the newest statement.
+func (s *Status) Signed() []string { return s.names(func(t Trustee) bool { return t.Signed }) }
+
+func (s *Status) names(is func(Trustee) bool) (names []string) {
+	for _, t := range s.Trustees {
+		if is(t) {
+			names = append(names, t.Name)
+		}
+	}
+	return names
+}
+
+// Status says where a call stands at now. With a nil call it says who attends, and who signed the newest epoch's record.
+func (b *Board) Status(call *Call, now time.Time) *Status {
+	e := b.Chain.Current()
+	s := &Status{Stage: None, Epoch: e.Number, Quorum: e.Config.TrusteeQuorum}
+	var proposal trust.Hash
+	var onFence, onRecord []trust.Trustee
+	switch {
+	case call != nil:
+		proposal = call.Proposal.Digest()
+		s.Stage, s.Kind, s.Reason, s.Words = Proposed, call.Proposal.Kind, call.Proposal.Reason, call.Words()
+		if onFence = e.Config.Signers(b.Signed(call.Fence)); len(onFence) >= s.Quorum {
+			s.Stage = Fenced
+		}
+		if call.Record != nil {
+			s.Stage = Drafted
+			if onRecord = e.Config.Signers(b.Signed(call.Record)); len(onRecord) >= s.Quorum {
+				s.Stage = Opening
+			}
+		}
+	case e.Number > 1:
+		s.Stage, s.Kind, s.Reason = Complete, e.Record.Kind, ReasonOf(e.Record.Fence)
+		onFence, onRecord = e.Config.Signers(e.Record.Fence), e.Config.Signers(e.Record)
+	}
+	if i := slices.IndexFunc(b.Calls, func(c PostedCall) bool { return c.Call == call }); i >= 0 {
+		s.Commander = b.Calls[i].From
+	}
+	checked, newest := b.checkedUpTo()
+	for _, t := range e.Config.Trustees {
+		line := Trustee{Name: t.Name, State: Absent, SignedFence: slices.Contains(onFence, t), SignedRecord: slices.Contains(onRecord, t)}
+		if line.Signed = line.SignedRecord; s.Stage == Proposed || s.Stage == Fenced {
+			line.Signed = line.SignedFence
+		}
+		if reply, ok := b.Replies[t.Key]; ok {
+			// If no recent checkpoint is known, the registry has stopped, and nobody can lag behind it.
+			lags := now.Sub(newest) < FreshFor && newest.Sub(checked[t.Key]) > FreshFor
+			line.State, line.Detail = reply.standing(proposal, lags, now)
+			line.Ready = line.State == Ready
+		}
+		s.Trustees = append(s.Trustees, line)
+	}
+	s.Next = s.next(call)
+	return s
+}
+
+// checkedUpTo returns the time of each ready trustee's checkpoint, if that is fully cosigned, and the latest of them.
+func (b *Board) checkedUpTo() (times map[sig.PublicKey]time.Time, newest time.Time) {
+	times = map[sig.PublicKey]time.Time{}
+	for key, reply := range b.Replies {
+		if reply.State != Ready || reply.Checkpoint == nil {
+			continue
+		}
+		if v, err := b.Chain.Current().Verify(reply.Checkpoint); err == nil {
+			if times[key] = v.Time; v.Time.After(newest) {
+				newest = v.Time
+			}
+		}
+	}
+	return times, newest
+}
+
+// standing is what a reply counts for under a proposal, which may be zero.
+func (r PostedReply) standing(proposal trust.Hash, lags bool, now time.Time) (_ State, detail string) {
+	isVerdict := r.State == Declined || r.State == Wrong // a program may exit after one, and it still holds
+	switch {
+	case isVerdict && r.Proposal == proposal:
+		return r.State, fmt.Sprintf("%.300q", r.Why)
+	case now.Sub(r.Sent).Abs() > FreshFor:
+		return Stale, "last heard at " + r.Sent.UTC().Format(time.RFC3339)
+	case r.Proposal != proposal && !r.Proposal.IsZero():
+		return Waiting, "on another proposal"
+	case r.State == Ready && (proposal.IsZero() || r.Proposal.IsZero()):
+		return Waiting, ""
+	case r.State == Ready && lags:
+		return Stale, "its check lags behind the log"
+	case r.State != Fetching && r.State != Checking || r.Total == 0:
+		return r.State, ""
+	}
+	detail = fmt.Sprintf("%d of %d entries", r.Done, r.Total)
+	if r.SecondsLeft > 0 {
+		detail += fmt.Sprintf(", about %v left", time.Duration(r.SecondsLeft)*time.Second)
+	}
+	return r.State, detail
+}
+
+func (s *Status) next(call *Call) string {
+	lacking := s.Quorum - len(s.Signed())
+	willing := s.names(func(t Trustee) bool { return t.Ready || t.Signed })
+	switch {
+	case s.Stage == None:
+		return "Nothing is proposed."
+	case s.Stage == Complete:
+		return fmt.Sprintf("The %s is complete: epoch %d is open, and nothing more is proposed.", s.Kind, s.Epoch)
+	case s.Stage == Proposed && len(willing) < s.Quorum && !call.Proposal.FenceAnyway:
+		return fmt.Sprintf("%d more of the trustees must get ready, with `cadastre trustee attend`. Nothing is fenced.", s.Quorum-len(willing))
+	case s.Stage == Proposed:
+		return fmt.Sprintf("The commander reads the words aloud, and %d more of the trustees sign the fence. Writes then stop.", lacking)
+	case s.Stage == Fenced:
+		return "Writes are stopped. The commander's command drafts the record."
+	case s.Stage == Drafted:
+		return fmt.Sprintf("Writes are stopped. The commander reads the words aloud, and %d more of the trustees sign the record.", lacking)
+	}
+	return fmt.Sprintf("The commander's command opens epoch %d.", s.Epoch+1)
+}
+
+// Roll has a line for each trustee.
+func (s *Status) Roll() string {
+	width := 0
+	for _, t := range s.Trustees {
+		width = max(width, len(t.Name))
+	}
+	var text strings.Builder
+	for _, t := range s.Trustees {
+		fmt.Fprintf(&text, "  %-*s  %s\n", width, t.Name, t)
+	}
+	return text.String()
+}
+
+// String says where the trustee stands, without the name.
+func (t Trustee) String() string {
+	var parts []string
+	if t.State != Absent || !t.SignedFence && !t.SignedRecord { // one who signs by file is not missed
+		parts = append(parts, string(t.State))
+	}
+	if t.Detail != "" {
+		parts[0] += " (" + t.Detail + ")"
+	}
+	switch {
+	case t.SignedFence && t.SignedRecord:
+		parts = append(parts, "signed the fence and the record")
+	case t.SignedRecord:
+		parts = append(parts, "signed the record")
+	case t.SignedFence:
+		parts = append(parts, "signed the fence")
+	}
+	return strings.Join(parts, ", ")
+}
