@@ -6,48 +6,47 @@
 //
 // Bytes are in base64. A holder is a handle or an id. A key is a public key, as 64 digits.
 
+import type { Attachment, Nothing } from "./reading.js";
+
 export interface JobCalls {
   /** The input for a passkey's PRF. passkey.js asks for it. */
-  passkeyInput: [{}, PasskeyInput];
+  passkeyInput: { request: Nothing; reply: PasskeyInput };
   /** The public key of a secret. A protected file needs no passphrase for this. */
-  openKey: [Secret, OpenedKey];
+  openKey: { request: Secret; reply: OpenedKey };
   /** A key file to save: of a new key, or a backup of a passkey's. */
-  makeKeyFile: [KeyFileRequest, NewKeyFile];
+  makeKeyFile: { request: KeyFileRequest; reply: NewKeyFile };
 
-  draftEnrolment: [EnrolmentRequest, Drafted];
-  draftClaim: [ClaimRequest, Drafted];
+  draftEnrolment: { request: EnrolmentRequest; reply: Drafted };
+  draftClaim: { request: ClaimRequest; reply: Drafted };
   /** Adds a contact. For one that exists it sets roles and range, and asks before any is lost. */
-  draftContact: [ContactRequest, Drafted];
-  draftContactRemoval: [ContactRemovalRequest, Drafted];
-  draftThreshold: [ThresholdRequest, Drafted];
-  draftHolderFields: [HolderFieldsRequest, Drafted];
-  draftRecord: [RecordRequest, Drafted];
-  draftRoute: [RouteRequest, Drafted];
-  draftSale: [SaleRequest, Drafted];
+  draftContact: { request: ContactRequest; reply: Drafted };
+  /** Gives a contact one role, or takes one, and leaves all else. */
+  draftRole: { request: RoleRequest; reply: Drafted };
+  draftContactRemoval: { request: ContactRemovalRequest; reply: Drafted };
+  draftThreshold: { request: ThresholdRequest; reply: Drafted };
+  draftHolderFields: { request: HolderFieldsRequest; reply: Drafted };
+  draftRecord: { request: RecordRequest; reply: Drafted };
+  draftRoute: { request: RouteRequest; reply: Drafted };
+  draftSale: { request: SaleRequest; reply: Drafted };
   /** Kills a sale that was signed and not submitted, whoever has copies. */
-  draftWithdrawal: [WithdrawalRequest, Drafted];
-  draftDispute: [DisputeRequest, Drafted];
+  draftWithdrawal: { request: WithdrawalRequest; reply: Drafted };
+  draftDispute: { request: DisputeRequest; reply: Drafted };
   /** Reads what somebody passed on: a change, a bundle or a claim. */
-  openDraft: [OpenRequest, Drafted];
+  openDraft: { request: OpenRequest; reply: Drafted };
 
-  review: [ReviewRequest, Review];
+  review: { request: ReviewRequest; reply: Review };
   /** Refuses a draft that has not been reviewed. The reply is the review with the new signature. */
-  sign: [SignRequest, Review];
-  share: [DraftRequest, Shared];
+  sign: { request: SignRequest; reply: Review };
+  share: { request: DraftRequest; reply: Shared };
   /** One of the documents that a review lists. */
-  draftDocument: [DocumentRequest, SavedFile];
+  draftDocument: { request: DocumentRequest; reply: Attachment };
   /** Rejects only if nothing was sent. Submitting again is safe, and settles an unknown outcome. */
-  submit: [SubmitRequest, Outcome];
+  submit: { request: SubmitRequest; reply: Outcome };
 
   /** The drafts that this browser sent, and whose outcome is unknown. They outlast a reload. */
-  unsettled: [{}, UnsettledList];
+  unsettled: { request: Nothing; reply: UnsettledList };
   /** Gives up settling one, though it may still be saved. */
-  forgetUnsettled: [DraftRequest, {}];
-}
-
-export interface SavedFile {
-  name: string;
-  content: string;
+  forgetUnsettled: { request: DraftRequest; reply: Nothing };
 }
 
 export interface PasskeyInput {
@@ -76,7 +75,7 @@ export interface KeyFileRequest {
 
 export interface NewKeyFile {
   key: string;
-  file: SavedFile;
+  file: Attachment;
 }
 
 /** An empty value removes the field. A repeated name gives a value of several lines. */
@@ -114,6 +113,13 @@ export interface ContactRequest extends Asked {
   /** Limits an edit key to these numbers. */
   range?: string;
   details?: string;
+}
+
+export interface RoleRequest extends Asked {
+  holder: string;
+  key: string;
+  role: string;
+  grant: boolean;
 }
 
 export interface ContactRemovalRequest extends Asked {
@@ -220,7 +226,7 @@ export interface Fact {
   value: string;
 }
 
-export interface Attachment {
+export interface EnclosedDocument {
   hash: string;
   bytes: number;
 }
@@ -232,7 +238,7 @@ export interface Effect {
   /** What would be lost, proven against the registry as it is now. */
   losses: string[];
   warnings: string[];
-  documents: Attachment[];
+  documents: EnclosedDocument[];
 }
 
 export interface Signer {
@@ -263,7 +269,7 @@ export interface SignRequest {
 
 export interface Shared {
   /** The same file that the command line writes and reads. */
-  file: SavedFile;
+  file: Attachment;
   /** What follows "#/review?draft=". It is empty if the draft can only travel as a file. */
   link: string;
   /** What to do with it, and why there is no link, if so. */
@@ -286,7 +292,7 @@ export interface Outcome {
   says: string;
   /** A line for each change, if there are several, and any further remarks. */
   details: string[];
-  receipts: SavedFile[];
+  receipts: Attachment[];
   question?: Question;
 }
 
