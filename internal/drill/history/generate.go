@@ -68,7 +68,7 @@ func (w *world) diskNeeded(parts int) uint64 {
 	perChange := uint64(112)
 	if w.Attack == everyChunkDamaged {
 		perChange *= 3 // the true log, and two damaged ones
-	} else if w.Attack != Standard {
+	} else if w.Attack != Standard && w.Attack != Board {
 		perChange = 175 // rewritten copies, or longer changes
 	}
 	if w.Records > 0 && (w.Attack == Standard || w.Attack == StolenKeys || w.Attack == Board) {
