@@ -20,9 +20,9 @@ var ErrPlain = errors.New("personal data and evidence may not cross a network in
 var ErrPlainCall = fmt.Errorf("%w: use an https:// URL. The server needs --tls-cert, or --tls-proxy if a proxy ends TLS for it", ErrPlain)
 
 // CarriesDocuments reports whether a call to an archive or a mirror can carry
-// documents, in either direction. A node's URL may have a path of its own before it.
+// documents or an incident's letters, in either direction. A node's URL may have a path of its own before it.
 func CarriesDocuments(path string) bool {
-	return strings.Contains(path, "/archive/documents") || strings.HasSuffix(path, "/add-documents")
+	return strings.Contains(path, "/archive/documents") || strings.HasSuffix(path, "/add-documents") || strings.Contains(path, "/mailbox/")
 }
 
 // hostOf returns the IP address in host:port, or an invalid one.

@@ -2,10 +2,8 @@ package mirror
 
 import (
 	"context"
-	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/node/mirror/basekeep"
@@ -29,17 +27,5 @@ func (m *Mirror) openBases() {
 			defer client.Close()
 			return basekeep.OldUpTo(ctx, client, chain, sizes)
 		},
-	})
-}
-
-// basesApart takes the calls about bases aside before any other is counted or given a turn.
-func (m *Mirror) basesApart(next http.Handler) http.Handler {
-	bases := m.bases.Handler()
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, basestore.Path) {
-			bases.ServeHTTP(w, r)
-		} else {
-			next.ServeHTTP(w, r)
-		}
 	})
 }

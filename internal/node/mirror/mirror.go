@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/node/mirror/basekeep"
 	"meridian.example/cadastre/internal/node/mirror/proof"
 	"meridian.example/cadastre/internal/node/operators"
@@ -36,6 +37,7 @@ const (
 	basesDir     = "bases"    // see package basekeep
 	branchesDir  = "branches" // archives that were set aside
 	fetchingFile = "fetching" // exists until all that a seed lacked has arrived
+	mailboxDir   = "mailbox"  // see package mailbox
 )
 
 // Config is all that a mirror needs.
@@ -65,6 +67,7 @@ type Mirror struct {
 	verdicts  *verdictKeeper
 	erasures  *erasureKeeper
 	bases     *basekeep.Keeper
+	mailbox   *mailbox.Keeper
 	tiled     *tiledLogs
 	// saved is the size up to which the log is known to be fully cosigned, in any
 	// epoch, or is a recovery's head. An upkeep's head does not count.
@@ -120,6 +123,10 @@ func Open(config Config) (*Mirror, error) {
 	m.tiled = &tiledLogs{store: m.store, log: m.archive.Log}
 	m.learnRecords()
 	m.operators = operators.Open(config.Dir, config.Operators, m.store.Chain(), config.Logger)
+	m.mailbox = mailbox.OpenKeeper(filepath.Join(config.Dir, mailboxDir), mailbox.Mirror{
+		Key: config.Key.Public(), Chain: m.store.Chain, Log: config.Logger,
+		IsOperator: func(key sig.PublicKey) bool { return m.operators.Has(m.store.Chain(), key) },
+	})
 	if err := m.followEpoch(); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
@@ -152,6 +159,7 @@ func (m *Mirror) followEpoch() error {
 	if m.epoch != nil && m.epoch.Number == e.Number {
 		return nil
 	}
+	m.mailbox.FollowEpoch()
 	holes, err := archive.HolesOf(chain)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/node/recipient"
 	"meridian.example/cadastre/internal/node/server/logindex"
 	"meridian.example/cadastre/internal/node/witness"
@@ -23,6 +24,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/setaside"
 	"meridian.example/cadastre/internal/store/archive/tiles"
+	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -44,7 +46,19 @@ const uploadRoom = witness.UploadRoom + 32<<20
 // Handler returns all of the mirror's calls.
 func (m *Mirror) Handler() http.Handler {
 	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey }).OnlyAt(m.config.Key.Public())
-	return m.basesApart(leaderApart(logKey, witness.NewPort(uploadRoom, m.tables(logKey)...)))
+	port := leaderApart(logKey, witness.NewPort(uploadRoom, m.tables(logKey)...))
+	return apart(basestore.Path, m.bases.Handler(), apart(mailbox.Path, m.mailbox.Handler(), port))
+}
+
+// apart takes the calls under a path aside, before any other is counted or given a turn. Their handler has limits of its own.
+func apart(path string, handler, others http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, path) {
+			handler.ServeHTTP(w, r)
+		} else {
+			others.ServeHTTP(w, r)
+		}
+	})
 }
 
 // tables returns all routes. Those under an origin's hash would conflict with the first table's.

@@ -70,8 +70,12 @@ func (s Set) Has(chain *trust.Chain, key sig.PublicKey) bool {
 
 // retired reports whether a recovery has come since a key's epoch, and did not name the key.
 func retired(chain *trust.Chain, key sig.PublicKey, epoch uint64) bool {
-	last := lastRecovery(chain)
-	return epoch < last.Epoch && !slices.Contains(last.Operators, key)
+	return epoch < lastRecovery(chain).Epoch && !Named(chain, key)
+}
+
+// Named reports whether the newest recovery's record names key as an operator's.
+func Named(chain *trust.Chain, key sig.PublicKey) bool {
+	return slices.Contains(lastRecovery(chain).Operators, key)
 }
 
 // lastRecovery returns the founding's record if there was none.
