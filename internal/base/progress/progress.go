@@ -16,6 +16,7 @@ import (
 const (
 	firstInterval = 2 * time.Second
 	lastInterval  = 30 * time.Second
+	watchInterval = 500 * time.Millisecond
 )
 
 // A Log writes lines for a person to follow. A nil Log is silent.
@@ -24,6 +25,7 @@ type Log struct {
 	w     io.Writer
 	start time.Time
 	ended <-chan struct{}
+	watch func(Reading)
 }
 
 // New returns a log whose lines start with the time elapsed from now.
@@ -32,6 +34,12 @@ func New(w io.Writer) *Log { return &Log{w: w, start: time.Now()} }
 // Until is New for work that may be called off. The log then falls silent, since every request fails through no fault of its node.
 func Until(ended <-chan struct{}, w io.Writer) *Log {
 	return &Log{w: w, start: time.Now(), ended: ended}
+}
+
+// Watched is New for a caller that shows the progress of steps in its own way. watch gets each step's
+// reading twice a second, in place of the lines, and the zero Reading when the step ends.
+func Watched(w io.Writer, watch func(Reading)) *Log {
+	return &Log{w: w, start: time.Now(), watch: watch}
 }
 
 // Printf writes one line.
@@ -87,19 +95,39 @@ func (l *Log) Follow(step string, work Work) *Meter {
 		wg.Wait()
 	})
 	wg.Go(func() {
+		pause := func() time.Duration { return min(max(firstInterval, time.Since(start)/10), lastInterval) }
+		tell := func(r Reading) { l.Printf("%s: %s", step, r.Text) }
+		if l != nil && l.watch != nil {
+			pause, tell = func() time.Duration { return watchInterval }, l.watch
+			defer l.watch(Reading{})
+		}
 		for {
 			select {
 			case <-stop:
 				return
-			case <-time.After(min(max(firstInterval, time.Since(start)/10), lastInterval)):
-				l.Printf("%s: %s", step, work.estimate(m.done.Load(), time.Since(start)))
+			case <-time.After(pause()):
+				reading := work.read(m.done.Load(), time.Since(start))
+				reading.Step = step
+				tell(reading)
 			}
 		}
 	})
 	return m
 }
 
-func (w Work) estimate(at uint64, elapsed time.Duration) string {
+// A Reading is how far a step has come.
+type Reading struct {
+	Step string
+	// Done and Total count bytes while the step downloads, and its own units otherwise.
+	Done, Total uint64
+	InBytes     bool
+	// Left is 0 while nothing is done.
+	Left time.Duration
+	// Text says all that, and the rate.
+	Text string
+}
+
+func (w Work) read(at uint64, elapsed time.Duration) Reading {
 	at = min(max(at, w.First), w.End)
 	entries := fmt.Sprintf("%d of %d %s", at, w.End, cmp.Or(w.Unit, "entries"))
 	left := func(done, total uint64) time.Duration {
@@ -108,13 +136,16 @@ func (w Work) estimate(at uint64, elapsed time.Duration) string {
 	// An imported entry is five times the size of a change, so a download is timed by its bytes.
 	if w.Bytes > 0 {
 		if got := w.Downloaded(); got > 0 && got < w.Bytes-w.Bytes/100 {
-			return fmt.Sprintf("%s, %s of %s downloaded (%d%%) at %.0f Mbit/s, %s left",
-				entries, humanize.Bytes(got), humanize.Bytes(w.Bytes), 100*got/w.Bytes, float64(got)*8e-6/elapsed.Seconds(), left(got, w.Bytes))
+			r := Reading{Done: got, Total: w.Bytes, InBytes: true, Left: left(got, w.Bytes)}
+			r.Text = fmt.Sprintf("%s, %s of %s downloaded (%d%%) at %.0f Mbit/s, %s left",
+				entries, humanize.Bytes(got), humanize.Bytes(w.Bytes), 100*got/w.Bytes, float64(got)*8e-6/elapsed.Seconds(), r.Left)
+			return r
 		}
 	}
-	if at <= w.First {
-		return entries
+	r := Reading{Done: at - w.First, Total: w.End - w.First, Text: entries}
+	if r.Done > 0 {
+		r.Left = left(r.Done, r.Total)
+		r.Text = fmt.Sprintf("%s (%d%%), %.0f a second, %s left", entries, 100*r.Done/r.Total, float64(r.Done)/elapsed.Seconds(), r.Left)
 	}
-	done, total := at-w.First, w.End-w.First
-	return fmt.Sprintf("%s (%d%%), %.0f a second, %s left", entries, 100*done/total, float64(done)/elapsed.Seconds(), left(done, total))
+	return r
 }
