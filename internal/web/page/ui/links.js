@@ -1,0 +1,54 @@
+// Addresses of screens. They lie after the #, so whoever serves the page is told of no query and no draft.
+
+import { el } from "./dom.js";
+
+/** @import { Content } from "./dom.js" */
+
+/**
+ * @param {string} screen
+ * @param {Record<string, string>} [parameters]
+ */
+export function address(screen, parameters = {}) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value)).toString();
+  return `#/${screen}${query && "?" + query}`;
+}
+
+/** Returns the screen that the address bar names. */
+export function here() {
+  const [, screen = "", query = ""] = /^#\/?([^?]*)\??(.*)$/.exec(location.hash) ?? [];
+  return { screen, parameters: new URLSearchParams(query) };
+}
+
+/** Draws the present screen afresh. */
+export function redraw() {
+  dispatchEvent(new HashChangeEvent("hashchange"));
+}
+
+/**
+ * @param {string} screen
+ * @param {Record<string, string>} [parameters]
+ */
+export function go(screen, parameters) {
+  const to = address(screen, parameters);
+  if (to === location.hash) redraw();
+  else location.hash = to;
+}
+
+/**
+ * @param {Content} content
+ * @param {string} screen
+ * @param {Record<string, string>} [parameters]
+ */
+export function link(content, screen, parameters) {
+  return el("a", { href: address(screen, parameters) }, content);
+}
+
+/**
+ * A link that looks like a button.
+ * @param {string} label
+ * @param {string} screen
+ * @param {Record<string, string>} [parameters]
+ */
+export function buttonLink(label, screen, parameters) {
+  return el("a", { href: address(screen, parameters), className: "button" }, label);
+}

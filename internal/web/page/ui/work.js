@@ -1,0 +1,93 @@
+// Shows that something is under way, and how it failed.
+
+import { notice, p } from "./blocks.js";
+import { announce, el, fill, moveTo } from "./dom.js";
+
+/** @import { Content } from "./dom.js" */
+/** @import { Tone } from "./blocks.js" */
+
+/** @type {Record<string, [Tone, string]>} */
+const failures = {
+  input: ["warning", "That cannot be used"],
+  refused: ["danger", "Refused"],
+  alarm: ["danger", "Stopped by an alarm"],
+  fenced: ["warning", "The registry takes no changes now"],
+  unknown: ["warning", "The outcome is unknown"],
+  unreachable: ["warning", "No proven answer came"],
+};
+
+/** Tells the shell, by the event "done", that a piece of work has ended. It may have met an alarm or a fence. */
+export const work = new EventTarget();
+
+/** @param {unknown} error */
+export function failure(error) {
+  const { kind, message } = Object(error);
+  const [tone, title] = failures[kind] ?? ["danger", "That did not work"];
+  const shown = notice(tone, title, p(sentence(String(message ?? error))));
+  shown.role = "alert";
+  return shown;
+}
+
+/**
+ * Gives a message of the Go client, which is in lower case, the look of a sentence.
+ * @param {string} text
+ */
+export function sentence(text) {
+  return text.replace(/^[a-z](?=[a-z]*[ ,])/, (c) => c.toUpperCase()).replace(/[^.?!:]$/, "$&.");
+}
+
+/** @param {string} doing */
+function spinner(doing) {
+  return el("p", "working", doing + "…");
+}
+
+/**
+ * A place whose content is still to come.
+ * @param {string} doing
+ * @param {() => Promise<Content>} draw
+ */
+export function later(doing, draw) {
+  const place = el("div", "stack");
+  const load = async () => {
+    place.ariaBusy = "true";
+    fill(place, spinner(doing));
+    try {
+      fill(place, await draw());
+      if (place.isConnected) announce(place.querySelector(".title, h2")?.textContent ?? "Done");
+    } catch (error) {
+      const again = () => (moveTo(place), load());
+      fill(place, failure(error), Object(error).kind !== "input" && el("button", { type: "button", onclick: again }, "Try again"));
+    }
+    place.ariaBusy = null;
+    work.dispatchEvent(new Event("done"));
+  };
+  void load();
+  return place;
+}
+
+/**
+ * A place for the progress and the result of a control's work, and the function that starts that work.
+ * A start is ignored while the last one runs. The control is not disabled meanwhile, since that would lose the keyboard's place.
+ * @param {string} doing
+ */
+export function task(doing) {
+  const place = el("div", "stack result");
+  /** @param {() => Promise<Content | void> | Content | void} act */
+  const start = async (act) => {
+    if (place.ariaBusy) return;
+    place.ariaBusy = "true";
+    fill(place, spinner(doing));
+    announce(doing);
+    try {
+      const result = (await act()) ?? null;
+      fill(place, result);
+      if (result && place.isConnected) moveTo(place);
+    } catch (error) {
+      fill(place, failure(error));
+      place.scrollIntoView({ block: "nearest" });
+    }
+    place.ariaBusy = null;
+    work.dispatchEvent(new Event("done"));
+  };
+  return { place, start };
+}
