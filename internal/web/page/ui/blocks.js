@@ -90,20 +90,20 @@ export function facts(pairs) {
 }
 
 /**
- * A table that a phone shows as one block for each row.
+ * A table that a phone shows as one block for each row. Without rows there is none.
  * @param {string[]} columns A column named "Actions" is labelled only for screen readers.
  * @param {Content[][]} rows
  */
 export function table(columns, rows) {
   const head = columns.map((name) => el("th", { scope: "col" }, el("span", name === "Actions" ? "unseen" : "", name)));
-  return el("table", "", el("thead", "", el("tr", "", head)), el("tbody", "", tableRows(columns, rows)));
+  return rows.length > 0 && el("table", "", el("thead", "", el("tr", "", head)), el("tbody", "", tableRows(columns, rows)));
 }
 
 /**
  * @param {string[]} columns
  * @param {Content[][]} rows
  */
-export function tableRows(columns, rows) {
+function tableRows(columns, rows) {
   /** @type {(content: Content, i: number) => HTMLElement} */
   const cell = (content, i) => {
     const td = el("td", "", content);

@@ -1,7 +1,7 @@
 // Makes elements. Every string becomes a text node, so nothing that the registry holds can be markup.
 
 /** @typedef {Node | string | false | null | undefined} Leaf */
-/** @typedef {Leaf | (Leaf | (Leaf | Leaf[])[])[]} Content What is false, empty or missing is left out. */
+/** @typedef {Leaf | Content[]} Content What is false, empty or missing is left out. */
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -29,9 +29,12 @@ export function el(tag, properties = "", ...content) {
  */
 export function fill(element, ...content) {
   const nodes = document.createDocumentFragment();
-  for (const leaf of content.flat(3)) {
-    if (leaf) nodes.append(typeof leaf === "string" ? visible(leaf) : leaf);
-  }
+  /** @param {Content} item */
+  const add = (item) => {
+    if (Array.isArray(item)) item.forEach(add);
+    else if (item) nodes.append(typeof item === "string" ? visible(item) : item);
+  };
+  add(content);
   element.replaceChildren(nodes);
 }
 
@@ -42,7 +45,7 @@ const unseen = /(?![\t\n\u200c\u200d])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu;
  * Spells out such characters, so that no name can pass for another, or turn a sentence round.
  * @param {string} text
  */
-export function visible(text) {
+function visible(text) {
   return text.replace(unseen, (c) => `[U+${(c.codePointAt(0) ?? 0).toString(16).toUpperCase().padStart(4, "0")}]`);
 }
 

@@ -1,7 +1,7 @@
 // Labelled controls. Values go to the Go client as they were typed: it alone judges them.
 
 import { row } from "./blocks.js";
-import { el, newID } from "./dom.js";
+import { announce, el, fill, newID } from "./dom.js";
 import { task } from "./work.js";
 
 /** @import { Content, Properties } from "./dom.js" */
@@ -103,4 +103,27 @@ export function button(label, onclick, properties = {}) {
 export function action({ label, doing, act, primary = false }) {
   const { place, start } = task(doing);
   return el("div", "stack", row(button(label, () => start(act), primary ? { className: "primary" } : {})), place);
+}
+
+/**
+ * Text to hand to somebody, with a button that copies it.
+ * @param {string} label
+ * @param {string} text
+ */
+export function copyable(label, text) {
+  const field = textField(label, { value: text, readOnly: true, className: "mono" });
+  field.control.onfocus = () => field.control.select();
+  const copy = async () => {
+    field.control.select(); // where the browser refuses, the reader can copy by hand
+    try {
+      await navigator.clipboard.writeText(text);
+      fill(copier, "Copied");
+      announce("Copied");
+    } catch {
+      announce("The browser refused to copy. The text is selected.");
+    }
+  };
+  const copier = button("Copy", copy);
+  field.node.append(el("div", "joined", field.control, copier));
+  return field.node;
 }

@@ -5,6 +5,11 @@ import { el } from "./dom.js";
 /** @import { Content } from "./dom.js" */
 
 /**
+ * A screen is given its address's parameters, of which a missing one is empty, and a signal that the reader has left it.
+ * @typedef {(parameter: (name: string) => string, left: AbortSignal) => Content} Screen
+ */
+
+/**
  * @param {string} screen
  * @param {Record<string, string>} [parameters]
  */
@@ -48,7 +53,8 @@ export function link(content, screen, parameters) {
  * @param {string} label
  * @param {string} screen
  * @param {Record<string, string>} [parameters]
+ * @param {string} [what] tells the links of one list apart, for screen readers
  */
-export function buttonLink(label, screen, parameters) {
-  return el("a", { href: address(screen, parameters), className: "button" }, label);
+export function buttonLink(label, screen, parameters, what) {
+  return el("a", { href: address(screen, parameters), className: "button", ariaLabel: what ? `${label} ${what}` : null }, label);
 }

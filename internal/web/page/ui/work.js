@@ -13,6 +13,7 @@ const failures = {
   alarm: ["danger", "Stopped by an alarm"],
   fenced: ["warning", "The registry takes no changes now"],
   unknown: ["warning", "The outcome is unknown"],
+  cancelled: ["info", "Stopped"],
   unreachable: ["warning", "No proven answer came"],
 };
 
@@ -44,16 +45,20 @@ function spinner(doing) {
 /**
  * A place whose content is still to come.
  * @param {string} doing
- * @param {() => Promise<Content>} draw
+ * @param {(report: (progress: {says: string, fraction?: number}) => void) => Promise<Content>} draw
  */
 export function later(doing, draw) {
   const place = el("div", "stack");
+  /** @param {{says: string, fraction?: number}} progress */
+  const report = ({ says, fraction }) => {
+    if (place.ariaBusy) fill(place, spinner(says), fraction !== undefined && el("progress", { value: fraction, ariaLabel: doing }));
+  };
   const load = async () => {
     place.ariaBusy = "true";
     fill(place, spinner(doing));
     try {
-      fill(place, await draw());
-      if (place.isConnected) announce(place.querySelector(".title, h2")?.textContent ?? "Done");
+      fill(place, await draw(report));
+      if (place.isConnected) announce(place.querySelector(".title, h2")?.textContent ?? "Loaded");
     } catch (error) {
       const again = () => (moveTo(place), load());
       fill(place, failure(error), Object(error).kind !== "input" && el("button", { type: "button", onclick: again }, "Try again"));

@@ -1,0 +1,15 @@
+// The page of a Cadastre registry. Its script only draws: every proof, rule and wording of an effect is the Go client's, behind bridge.js.
+//
+//   shell/    what surrounds every screen
+//   screens/  one file for each address
+//   views/    draws the Go client's replies
+//   member/   the open key, the chosen holder, and the way from a form to a signature
+//   ui/       elements, and nothing of registries
+
+import { watchForBanners } from "./shell/banners.js";
+import { showIdentity } from "./shell/identity.js";
+import { startRouter } from "./shell/router.js";
+
+startRouter();
+watchForBanners();
+void showIdentity();

@@ -1,0 +1,59 @@
+// What becomes of a signed draft: it is submitted, or passed on.
+
+import { call } from "../bridge.js";
+import { card, list, notice, p, row } from "../ui/blocks.js";
+import { save } from "../ui/files.js";
+import { action, button, copyable } from "../ui/forms.js";
+import { buttonLink } from "../ui/links.js";
+import { failure, sentence } from "../ui/work.js";
+import { questionView } from "./drafting.js";
+
+/** @import { Content } from "../ui/dom.js" */
+/** @import { Tone } from "../ui/blocks.js" */
+
+/** @type {Record<string, [Tone, string]>} */
+const outcomes = {
+  saved: ["good", "Saved"],
+  impaired: ["warning", "Saved, but not in full force"],
+  refused: ["danger", "Refused"],
+};
+
+/**
+ * Submits a draft, and has show draw each outcome in place of the last.
+ * @param {string} draft
+ * @param {(outcome: Content) => void} show
+ * @param {string[]} answers
+ */
+export async function submit(draft, show, answers = []) {
+  /** @param {string} label */
+  const again = (label) => action({ label, doing: "Submitting", act: () => submit(draft, show, answers), primary: true });
+  try {
+    const { outcome, says, details, receipts, question } = await call("submit", { draft, answers });
+    if (question) return show(questionView(question, (answer) => submit(draft, show, [...answers, answer])));
+    const [tone, title] = outcomes[outcome] ?? ["warning", "The outcome is unknown"];
+    show([
+      notice(tone, title, p(sentence(says)), list(details)),
+      !(outcome in outcomes) && again("Settle it"),
+      row(
+        receipts.map(({ name, content }, i) => button(receipts.length > 1 ? `Save receipt ${i + 1}` : "Save the receipt", () => save(name, content))),
+        outcome in outcomes && buttonLink("Go to my holder", "mine"),
+      ),
+    ]);
+  } catch (error) {
+    show([failure(error), again("Submit again"), await passOn(draft, "Or keep it for later")]);
+  }
+}
+
+/**
+ * @param {string} draft
+ * @param {string} title
+ */
+export async function passOn(draft, title) {
+  const { file, link, advice } = await call("share", { draft });
+  return card(
+    title,
+    p(advice),
+    link && copyable("Link", new URL(`#/review?draft=${link}`, location.href).href),
+    row(button("Save as a file", () => save(file.name, file.content), link ? {} : { className: "primary" })),
+  );
+}

@@ -1,0 +1,75 @@
+// What has happened to the member's holder since it last confirmed.
+
+import { call } from "../bridge.js";
+import { disputing } from "../member/dispute.js";
+import { holderChooser, myHolder } from "../member/holder.js";
+import { card, facts, folded, heading, hint, list, notice, p, quoted, row } from "../ui/blocks.js";
+import { el, fill, moveTo } from "../ui/dom.js";
+import { action, button } from "../ui/forms.js";
+import { buttonLink } from "../ui/links.js";
+import { later } from "../ui/work.js";
+import { entriesView } from "../views/entries.js";
+import { moment } from "../views/time.js";
+import { ownWarnings } from "../views/warnings.js";
+
+/** @import { Changes, ChangesRequest } from "../reading.js" */
+
+/** @type {import("../ui/links.js").Screen} */
+export const changes = (parameter, left) => {
+  const request = { holder: myHolder.get(), everything: parameter("all") !== "" };
+  return [
+    heading("What has changed", "A stolen key signs like its owner, so only you can tell whether each change was yours."),
+    request.holder ? later("Finding where to start", () => start(request, left)) : holderChooser(),
+  ];
+};
+
+/**
+ * @param {ChangesRequest} request
+ * @param {AbortSignal} signal
+ */
+async function start(request, signal) {
+  const { holder, confirmed, says, costly } = await call("changesCost", request, { signal });
+  const read = () => later("Reading the log", async (onProgress) => changesView(await call("changes", request, { signal, onProgress })));
+  const place = el("div", "stack");
+  const goOn = () => (fill(place, read()), moveTo(place));
+  fill(place, costly ? notice("info", "This is a long read", p(says), row(button("Read it", goOn, { className: "primary" }))) : read());
+  const since = request.everything || !confirmed ? "All that ever concerned it" : ["Since you confirmed, on ", moment(confirmed)];
+  return [
+    el("div", "summary", el("h2", "", quoted(holder.name)), p(since)),
+    place,
+    confirmed && (request.everything ? buttonLink("Show only what is new", "changes") : buttonLink("Show everything", "changes", { all: "1" })),
+  ];
+}
+
+/** @param {Changes} changes */
+async function changesView({ holder, entries, omitted, complete, summary, proven, notProven, confirm, warnings }) {
+  const confirming = confirm && confirmation(confirm, entries.length > 0);
+  const { mark, form } = disputing(holder.query, entries, (any) => confirming && (confirming.hidden = any));
+  const basis = facts([
+    ["Proven", list(proven)],
+    ["Not proven", list(notProven)],
+  ]);
+  return [
+    await ownWarnings(warnings),
+    complete
+      ? notice("good", "This list is proven complete", p(summary), folded("What was proven", basis))
+      : notice("warning", "This list is not proven complete", p(summary), basis),
+    entries.length > 0 && card("", entriesView(entries, mark), !!omitted && hint(`${omitted} older everyday changes are not shown.`)),
+    form,
+    confirming,
+  ];
+}
+
+/**
+ * @param {string} confirm
+ * @param {boolean} any
+ */
+function confirmation(confirm, any) {
+  const act = async () => {
+    await call("confirmChanges", { confirm });
+    fill(place, notice("good", "Confirmed", p("Next time, this browser shows you only what is newer.")));
+    moveTo(place);
+  };
+  const place = el("div", "stack", action({ label: any ? "I confirm these changes" : "Start from here next time", doing: "Confirming", act, primary: true }));
+  return place;
+}

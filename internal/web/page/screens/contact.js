@@ -1,0 +1,48 @@
+// Adds a contact to the member's holder, or changes one.
+
+import { call } from "../bridge.js";
+import { draftForm, keyNeeded } from "../member/drafting.js";
+import { holderChooser, lookUpMine, myHolder } from "../member/holder.js";
+import { card, heading, quoted } from "../ui/blocks.js";
+import { checkbox, group, linesField, textField } from "../ui/forms.js";
+import { later } from "../ui/work.js";
+
+/** @type {[role: string, may: string][]} */
+const roles = [
+  ["edit", "Records, routes and public details"],
+  ["transfer", "Selling and buying numbers"],
+  ["manage", "Contacts, thresholds and erasure"],
+];
+
+/** @type {import("../ui/links.js").Screen} */
+export const contact = (parameter, left) => {
+  const edited = parameter("key");
+  const draw = async () => {
+    const { party, contacts } = (await lookUpMine(left)).holder;
+    return card(["A contact of ", quoted(party.name)], contactForm(party.query, edited, contacts?.find(({ key }) => key === edited)));
+  };
+  return [heading(edited ? "Edit a contact" : "Add a contact"), keyNeeded(), myHolder.get() ? later("Looking your holder up", draw) : holderChooser()];
+};
+
+/**
+ * @param {string} holder
+ * @param {string} value
+ * @param {import("../reading.js").Contact} [present]
+ */
+function contactForm(holder, value, present) {
+  const key = textField("Public key", { value, required: true, readOnly: !!present, className: "mono", help: "Its owner finds it under “My key”." });
+  const boxes = roles.map(([role, help]) => checkbox(role, { value: role, help, checked: !!present?.roleNames.includes(role) }));
+  const range = textField("Only for these numbers", { value: present?.range ?? "", help: "Optional, for a customer or a script. It goes with the role edit alone." });
+  const details = linesField("Contact details", { help: "Optional. They are not published, and can be erased." });
+  /** @type {import("../member/drafting.js").Drafter} */
+  const drafter = (asked) =>
+    call("draftContact", {
+      ...asked,
+      holder,
+      key: key.control.value,
+      roles: boxes.filter(({ control }) => control.checked).map(({ control }) => control.value),
+      range: range.control.value,
+      details: details.control.value,
+    });
+  return draftForm("Review the contact", drafter, key.node, group("Roles", boxes.map(({ node }) => node)), range.node, details.node);
+}

@@ -1,0 +1,119 @@
+// The one screen that signs. It first shows all that the draft does.
+
+import { call } from "../bridge.js";
+import { draft as draftAnother } from "../member/drafting.js";
+import { passOn, submit } from "../member/finishing.js";
+import { keyChooser, openKey, secretFields } from "../member/key.js";
+import { card, code, folded, heading, hint, notice, p } from "../ui/blocks.js";
+import { el, fill, moveTo } from "../ui/dom.js";
+import { action, form } from "../ui/forms.js";
+import { go, redraw } from "../ui/links.js";
+import { later } from "../ui/work.js";
+import { effectsView, signaturesView } from "../views/review.js";
+
+/** @import { Content } from "../ui/dom.js" */
+/** @import { Review } from "../jobs.js" */
+/** @import { OpenKey } from "../member/key.js" */
+
+/** @type {import("../ui/links.js").Screen} */
+export const review = (parameter, signal) => {
+  const draw = async () => {
+    const draft = parameter("id") || ((await call("openDraft", { link: parameter("draft") })).draft ?? "");
+    const open = openKey();
+    const reviewed = await call("review", { draft, signer: open?.key }, { signal });
+    const signatures = el("div", "stack", signaturesView(reviewed));
+    const next = el("div", "stack");
+    /** @type {Desk} */
+    const desk = {
+      draft,
+      show: (content) => (fill(next, content), moveTo(next)),
+      signed: (now) => fill(signatures, signaturesView(now)),
+    };
+    fill(next, await nextStep(desk, reviewed, open));
+    return [effectsView(draft, reviewed), signatures, next];
+  };
+  return [heading("Review", "Read what this does. It is worked out from the very bytes that are signed."), later("Checking the draft against the registry", draw)];
+};
+
+/**
+ * The draft under review, and the two parts of the screen that change. What it does is never redrawn.
+ * @typedef {{draft: string, show: (next: Content) => void, signed: (review: Review) => void}} Desk
+ */
+
+/** @param {Review} review */
+function isReady({ kind, missing }) {
+  return kind !== "dispute" && missing.length === 0;
+}
+
+/**
+ * @param {Desk} desk
+ * @param {Review} review
+ * @param {OpenKey | undefined} open
+ */
+async function nextStep(desk, review, open) {
+  const { draft, show } = desk;
+  if (review.unsettled) return settling(desk);
+  if (isReady(review) && review.signed.length > 0) {
+    return [
+      card("Ready to submit", action({ label: "Submit", doing: "Submitting", act: () => submit(draft, show), primary: true })),
+      open && review.canSign && folded("Add your signature first", signing(desk, review, open)),
+      withdrawal(draft, review),
+    ];
+  }
+  if (!open) return [notice("info", "To sign, open your key"), keyChooser(redraw)];
+  if (review.canSign) return [signing(desk, review, open), withdrawal(draft, review)];
+  return [notice("info", "There is nothing for your key to sign", p(review.signerNote)), await passOn(draft, "Pass it on"), withdrawal(draft, review)];
+}
+
+/**
+ * @param {Desk} desk
+ * @param {Review} review
+ * @param {OpenKey} open
+ */
+function signing({ draft, show, signed }, { kind, signerNote }, open) {
+  const { fields, secret } = secretFields(open);
+  const act = async () => {
+    const now = await call("sign", { draft, secret: await secret() });
+    signed(now);
+    if (isReady(now)) return submit(draft, show);
+    show([
+      notice("info", "Signed, and not yet sent", p("This page keeps no draft, so pass it on before you leave.")),
+      await passOn(draft, "Pass it on"),
+      withdrawal(draft, now),
+    ]);
+  };
+  return card(
+    "Your signature",
+    el("div", "", p(signerNote), hint(code(open.key))),
+    kind !== "dispute" && hint("If yours is the last signature that it needs, it is submitted at once."),
+    form({ submit: open.source === "passkey" ? "Sign with my passkey" : "Sign", doing: "Signing", act }, fields),
+  );
+}
+
+/** @param {Desk} desk */
+function settling({ draft, show }) {
+  const forget = () => call("forgetUnsettled", { draft }).then(() => go("mine"));
+  return card(
+    "This was sent, and its outcome is unknown",
+    p("Settling sends the same signed change again. If it was saved, you get its receipt. It is never made twice."),
+    action({ label: "Settle it", doing: "Submitting", act: () => submit(draft, show), primary: true }),
+    folded("Give up on it", p("The registry may still save it, and this page will no longer remind you."), action({ label: "Forget it", doing: "Forgetting", act: forget })),
+  );
+}
+
+/**
+ * @param {string} draft
+ * @param {Review} review
+ */
+function withdrawal(draft, { kind, signed }) {
+  const act = () => draftAnother((asked) => call("draftWithdrawal", { ...asked, draft }));
+  return (
+    kind === "sale" &&
+    signed.length > 0 &&
+    folded(
+      "Call this sale off",
+      p("Either party can withdraw it. Nobody can then submit it, whoever has a copy."),
+      action({ label: "Review the withdrawal", doing: "Drafting", act }),
+    )
+  );
+}

@@ -1,0 +1,34 @@
+// Draws logged changes, newest first.
+
+import { badge, code, hint, list, quoted } from "../ui/blocks.js";
+import { el } from "../ui/dom.js";
+import { moment } from "./time.js";
+
+/** @import { Content } from "../ui/dom.js" */
+/** @import { Entry } from "../reading.js" */
+
+/** @param {Entry["level"]} level */
+function mark(level) {
+  if (level === "attention") return badge("warning", "Check this");
+  if (level === "alarm") return badge("danger", "Not shown to be yours");
+  return level === "undone" && badge("info", "Undone by a recovery");
+}
+
+/**
+ * @param {Entry[]} entries
+ * @param {(entry: Entry) => Content} [control] goes under each
+ */
+export function entriesView(entries, control) {
+  const items = entries.map((entry) =>
+    el(
+      "li",
+      `level-${entry.level}`,
+      el("div", "row", hint(el("strong", "", `Entry ${entry.index}`), entry.when && [" · ", moment(entry.when)]), mark(entry.level)),
+      el("p", "says", entry.says),
+      list(entry.notes ?? []),
+      entry.signers?.map(({ key, name }) => hint("Signed by ", name && [quoted(name), " "], code(key))),
+      control?.(entry),
+    ),
+  );
+  return items.length > 0 && el("ol", "entries", items);
+}

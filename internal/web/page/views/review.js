@@ -1,0 +1,46 @@
+// Draws what a draft does, and who has signed it.
+
+import { call } from "../bridge.js";
+import { badge, card, code, facts, hint, list, notice, quoted } from "../ui/blocks.js";
+import { el } from "../ui/dom.js";
+import { save } from "../ui/files.js";
+import { action } from "../ui/forms.js";
+
+/** @import { Attachment, Effect, Review } from "../jobs.js" */
+
+/**
+ * @param {string} draft
+ * @param {Attachment} document
+ * @param {number} i
+ */
+function documentView(draft, { hash, bytes }, i) {
+  const act = () => call("draftDocument", { draft, hash }).then(({ name, content }) => save(name, content));
+  return el("div", "document", action({ label: `Save document ${i + 1}`, doing: "Saving", act }), hint(`${bytes.toLocaleString("en")} bytes, `, code(hash)));
+}
+
+/**
+ * @param {string} draft
+ * @param {Review} review
+ */
+export function effectsView(draft, { title, effects }) {
+  const view = (/** @type {Effect} */ effect) =>
+    el(
+      "div",
+      "item",
+      el("p", "says lead", effect.says),
+      facts(effect.facts.map(({ label, value }) => [label, quoted(value)])),
+      effect.losses.length > 0 && notice("danger", "What would be lost", list(effect.losses)),
+      effect.warnings.length > 0 && notice("warning", "Before you sign", list(effect.warnings)),
+      effect.documents.map((document, i) => documentView(draft, document, i)),
+    );
+  return card(title, effects.map(view));
+}
+
+/** @param {Review} review */
+export function signaturesView({ signed, missing }) {
+  const items = [
+    signed.map(({ key, is }) => el("li", "", badge("good", "Signed"), el("div", "", is, hint(code(key))))),
+    missing.map((who) => el("li", "", badge("plain", "Needed"), el("div", "", who))),
+  ];
+  return signed.length + missing.length > 0 && card("Signatures", el("ul", "signatures", items));
+}
