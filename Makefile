@@ -15,9 +15,11 @@ SOURCE  := README.md CHANGELOG.md KNOWN-ISSUES.md LICENSE Makefile go.mod go.sum
 	api bases certificate checkpoint client entry history notice number receipt rules sig state trie trust verdict
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
+# The programs that check the page. They lie in bin, so that no release packs them.
+NPM     := bin/npm/node_modules/.package-lock.json
 
 .PHONY: build install demo test test-all test-faults test-slow test-portable test-race test-interop enough-files dist \
-	lint lint-plain lint-simd lint-interop lint-recorder
+	lint lint-plain lint-simd lint-interop lint-recorder lint-page
 
 build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -85,12 +87,12 @@ test-race:
 		$(GO) $(TEST) -race -run 'FastReplay|FailedRead|HugeChunks|EverySealIsChecked' ./internal/replay -histories 2; \
 	else echo "Skipping the race detector, which needs cgo and a C compiler."; fi
 
-test-interop:
+test-interop: $(NPM)
 	cd interop && $(GO) $(TEST) ./...
 
 lint:
 	GOBIN="$(CURDIR)/bin" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) lint-plain lint-simd lint-interop lint-recorder
+	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) lint-plain lint-simd lint-interop lint-recorder lint-page
 
 # The vector code is only compiled under GOEXPERIMENT=simd, so both builds are checked.
 lint-plain:
@@ -101,6 +103,13 @@ lint-simd:
 
 lint-interop lint-recorder:
 	cd $(@:lint-%=%) && go mod tidy -diff && go vet ./... && $(LINT) ./...
+
+lint-page: $(NPM)
+	$(dir $(NPM)).bin/tsc -p internal/web
+	$(dir $(NPM)).bin/prettier --check internal/web/page
+
+$(NPM): internal/web/package.json internal/web/package-lock.json
+	mkdir -p bin/npm && cp $^ bin/npm && cd bin/npm && npm ci --ignore-scripts --no-audit --no-fund
 
 dist:
 	rm -rf dist/$(RELEASE)

@@ -26,13 +26,24 @@ export function disputing(holder, entries, marked) {
   const update = () => {
     const ticked = suspects.filter(({ control }) => control.checked).map(({ theft }) => theft.key);
     // Going from new to old leaves each key with the first marked entry that it signed.
-    const first = new Map(entries.filter((entry) => disowned.has(entry)).flatMap(({ index, signers = [] }) => signers.map(({ key }) => [key, index])));
+    const first = new Map(
+      entries.filter((entry) => disowned.has(entry)).flatMap(({ index, signers = [] }) => signers.map(({ key }) => [key, index])),
+    );
     const boxes = Array.from(first, ([key, from]) => ({
       theft: { key, from },
       ...checkbox(`${key} was stolen`, { checked: ticked.includes(key), help: `This disowns all that it signed from entry ${from} on.` }),
     }));
     suspects = boxes;
-    fill(thefts, boxes.length > 0 && [group("Stolen keys", boxes.map(({ node }) => node)), mine.node]);
+    fill(
+      thefts,
+      boxes.length > 0 && [
+        group(
+          "Stolen keys",
+          boxes.map(({ node }) => node),
+        ),
+        mine.node,
+      ],
+    );
     form.hidden = disowned.size === 0;
     marked(disowned.size > 0);
   };
@@ -49,7 +60,9 @@ export function disputing(holder, entries, marked) {
     });
   const form = card(
     "Dispute what you marked",
-    hint("You sign a statement, and send it to the registry. It changes nothing by itself: the trustees decide. Remove a stolen key from your contacts too."),
+    hint(
+      "You sign a statement, and send it to the registry. It changes nothing by itself: the trustees decide. Remove a stolen key from your contacts too.",
+    ),
     draftForm("Review the dispute", drafter, thefts, note.node),
   );
   form.hidden = true;

@@ -23,6 +23,7 @@ const outcomes = {
  * @param {string} draft
  * @param {(outcome: Content) => void} show
  * @param {string[]} answers
+ * @returns {Promise<void>}
  */
 export async function submit(draft, show, answers = []) {
   /** @param {string} label */
@@ -35,7 +36,9 @@ export async function submit(draft, show, answers = []) {
       notice(tone, title, p(sentence(says)), list(details)),
       !(outcome in outcomes) && again("Settle it"),
       row(
-        receipts.map(({ name, content }, i) => button(receipts.length > 1 ? `Save receipt ${i + 1}` : "Save the receipt", () => save(name, content))),
+        receipts.map(({ name, data }, i) =>
+          button(receipts.length > 1 ? `Save receipt ${i + 1}` : "Save the receipt", () => save(name, data)),
+        ),
         outcome in outcomes && buttonLink("Go to my holder", "mine"),
       ),
     ]);
@@ -54,6 +57,6 @@ export async function passOn(draft, title) {
     title,
     p(advice),
     link && copyable("Link", new URL(`#/review?draft=${link}`, location.href).href),
-    row(button("Save as a file", () => save(file.name, file.content), link ? {} : { className: "primary" })),
+    row(button("Save as a file", () => save(file.name, file.data), link ? {} : { className: "primary" })),
   );
 }

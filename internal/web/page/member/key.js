@@ -47,7 +47,8 @@ async function openFile(file) {
  */
 export function secretFields({ key, source }) {
   const known = chosen?.key === key ? chosen.file : undefined;
-  const picker = source !== "passkey" && !known && fileField("Key file", { required: true, help: "The browser keeps no copy, so choose it again." });
+  const picker =
+    source !== "passkey" && !known && fileField("Key file", { required: true, help: "The browser keeps no copy, so choose it again." });
   const passphrase = source === "protected file" && textField("Passphrase", { type: "password", required: true });
   const fromFile = async () => {
     const file = known ?? (picker && picker.control.files?.[0]);
@@ -59,7 +60,10 @@ export function secretFields({ key, source }) {
   const secret = async () => {
     const given = await (source === "passkey" ? usePasskey() : fromFile());
     if ((await call("openKey", given)).key !== key) {
-      throw { kind: "input", message: `That ${source} has another key than the open one. Choose the right one, or change keys under “My key”.` };
+      throw {
+        kind: "input",
+        message: `That ${source} has another key than the open one. Choose the right one, or change keys under “My key”.`,
+      };
     }
     return given;
   };
@@ -81,7 +85,7 @@ export function keyFileForm(submit, then, of) {
     if (passphrase !== second.control.value) throw { kind: "input", message: "The two passphrases differ." };
     const { file } = await call("makeKeyFile", { passphrase, of: await of?.() });
     first.control.value = second.control.value = "";
-    save(file.name, file.content);
+    save(file.name, file.data);
     return notice("good", `Your browser is saving ${file.name}`, p(then));
   };
   return form({ submit, doing: "Making the file", act }, first.node, second.node);

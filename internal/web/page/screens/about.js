@@ -17,7 +17,11 @@ async function identity() {
   const { registry, registryId, epoch, release, build, origin, trustees } = await call("about", {});
   return card(
     "Whom you are trusting",
-    p("Whoever serves this page could alter it, to show you false answers or to steal a key that is used in it. If you would rather not trust them, serve it yourself with ", code("cadastre web"), "."),
+    p(
+      "Whoever serves this page could alter it, to show you false answers or to steal a key that is used in it. If you would rather not trust them, serve it yourself with ",
+      code("cadastre web"),
+      ".",
+    ),
     facts([
       ["Served by", code(origin)],
       ["Registry", `${registry}, in epoch ${epoch}`],

@@ -37,7 +37,8 @@ async function start(request, signal) {
   return [
     el("div", "summary", el("h2", "", quoted(holder.name)), p(since)),
     place,
-    confirmed && (request.everything ? buttonLink("Show only what is new", "changes") : buttonLink("Show everything", "changes", { all: "1" })),
+    confirmed &&
+      (request.everything ? buttonLink("Show only what is new", "changes") : buttonLink("Show everything", "changes", { all: "1" })),
   ];
 }
 
@@ -70,6 +71,10 @@ function confirmation(confirm, any) {
     fill(place, notice("good", "Confirmed", p("Next time, this browser shows you only what is newer.")));
     moveTo(place);
   };
-  const place = el("div", "stack", action({ label: any ? "I confirm these changes" : "Start from here next time", doing: "Confirming", act, primary: true }));
+  const place = el(
+    "div",
+    "stack",
+    action({ label: any ? "I confirm these changes" : "Start from here next time", doing: "Confirming", act, primary: true }),
+  );
   return place;
 }

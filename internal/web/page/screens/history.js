@@ -17,7 +17,10 @@ export const history = (parameter, signal) => {
       await ownWarnings(warnings),
       proofView(proof),
       card(title, entriesView(entries) || hint("The replica lists no change.")),
-      row(next && buttonLink("Older changes", "history", { q: subject, before: next }), buttonLink("As it is now", "lookup", { q: subject })),
+      row(
+        next && buttonLink("Older changes", "history", { q: subject, before: next }),
+        buttonLink("As it is now", "lookup", { q: subject }),
+      ),
     ];
   };
   return [heading("History"), later("Reading the history, and checking each entry", draw)];

@@ -29,7 +29,9 @@ function enrol() {
   const name = textField("Organisation’s name", { required: true });
   const country = textField("Country", { help: "Two letters, such as ZA." });
   const details = linesField("Your contact details", { help: "Optional. They are not published, and can be erased." });
-  const noLastResort = checkbox("The trustees may never act for this holder", { help: "If its keys are lost, its numbers can then never be changed or sold." });
+  const noLastResort = checkbox("The trustees may never act for this holder", {
+    help: "If its keys are lost, its numbers can then never be changed or sold.",
+  });
   /** @type {import("../member/drafting.js").Drafter} */
   const drafter = (asked) =>
     call("draftEnrolment", {
@@ -45,6 +47,13 @@ function enrol() {
   return card(
     "Enrol a new holder",
     hint("For an organisation that the registry does not list yet. Its handle, name and country are public."),
-    draftForm("Review the enrolment", drafter, name.node, el("div", "columns", handle.node, country.node), details.node, folded("Last resort", noLastResort.node)),
+    draftForm(
+      "Review the enrolment",
+      drafter,
+      name.node,
+      el("div", "columns", handle.node, country.node),
+      details.node,
+      folded("Last resort", noLastResort.node),
+    ),
   );
 }

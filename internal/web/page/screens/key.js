@@ -9,9 +9,16 @@ import { buttonLink, redraw } from "../ui/links.js";
 export const key = () => {
   const open = openKey();
   return [
-    heading("My key", "Your key signs your changes. The registry sees only its public half, and this browser never stores the private one."),
+    heading(
+      "My key",
+      "Your key signs your changes. The registry sees only its public half, and this browser never stores the private one.",
+    ),
     open ? opened(open) : keyChooser(redraw),
-    notice("info", "Use a key only on a page that you trust", p(code(location.origin), " serves this one, and could steal a key that is used here.")),
+    notice(
+      "info",
+      "Use a key only on a page that you trust",
+      p(code(location.origin), " serves this one, and could steal a key that is used here."),
+    ),
   ];
 };
 

@@ -15,7 +15,10 @@ import { ownWarnings } from "../views/warnings.js";
 export const lookup = (parameter, left) => {
   const query = parameter("q");
   return [
-    heading("Look up", !query && "Ask who holds an address, a prefix or an AS number. Your browser checks each answer’s proof, and believes no server."),
+    heading(
+      "Look up",
+      !query && "Ask who holds an address, a prefix or an AS number. Your browser checks each answer’s proof, and believes no server.",
+    ),
     searchForm(query),
     query ? later("Asking the registry, and checking its proof", () => answer(query, left)) : examples(),
   ];
@@ -59,7 +62,8 @@ function examples() {
 async function answer(query, signal) {
   const found = await call("lookup", { query, save: true }, { signal });
   const { title, summary, proof, receipt, history, links = [], next } = found;
-  const saver = receipt && action({ label: "Save this answer with its proof", doing: "Saving", act: () => save(receipt.name, receipt.data) });
+  const saver =
+    receipt && action({ label: "Save this answer with its proof", doing: "Saving", act: () => save(receipt.name, receipt.data) });
   return [
     await ownWarnings(found.warnings),
     el("div", "summary", el("h2", "", title), p(summary)),

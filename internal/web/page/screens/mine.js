@@ -33,7 +33,11 @@ export const mine = (parameter, signal) => {
       proofView(answer.proof),
     ];
   };
-  return [heading("My holder"), later("Looking your holder up", draw), button("Switch to another holder", () => (myHolder.set(""), redraw()))];
+  return [
+    heading("My holder"),
+    later("Looking your holder up", draw),
+    button("Switch to another holder", () => (myHolder.set(""), redraw())),
+  ];
 };
 
 /**
@@ -42,7 +46,11 @@ export const mine = (parameter, signal) => {
  */
 function standing({ party, custodial, contacts = [] }) {
   if (custodial) {
-    return notice("info", "The registry still looks after this holder", p(link("Claim it", "join", { holder: party.handle }), " to put it under your own key."));
+    return notice(
+      "info",
+      "The registry still looks after this holder",
+      p(link("Claim it", "join", { holder: party.handle }), " to put it under your own key."),
+    );
   }
   const key = openKey()?.key;
   if (!key) return keyNeeded();
@@ -91,7 +99,12 @@ function contactsCard({ party, signing, contacts = [] }) {
     buttonLink("Add a contact", "contact"),
     folded(
       "Change how many must sign",
-      draftForm("Review the threshold", (asked) => call("draftThreshold", { ...asked, holder, role: role.chosen(), count: count.control.value }), role.node, count.node),
+      draftForm(
+        "Review the threshold",
+        (asked) => call("draftThreshold", { ...asked, holder, role: role.chosen(), count: count.control.value }),
+        role.node,
+        count.node,
+      ),
     ),
   );
 }
@@ -104,7 +117,11 @@ function detailsCard({ party, fields }) {
     fieldsView(fields),
     folded(
       "Edit these details",
-      draftForm("Review the details", (asked) => call("draftHolderFields", { ...asked, holder: party.query, fields: editor.changed() }), editor.node),
+      draftForm(
+        "Review the details",
+        (asked) => call("draftHolderFields", { ...asked, holder: party.query, fields: editor.changed() }),
+        editor.node,
+      ),
     ),
   );
 }

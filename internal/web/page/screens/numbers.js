@@ -56,7 +56,8 @@ function routeForm() {
   const maxLength = textField("Maximum length", { inputMode: "numeric", help: "If empty, the prefix’s own" });
   return draftForm(
     "Review the route",
-    (asked) => call("draftRoute", { ...asked, prefix: prefix.control.value, origin: origin.control.value, maxLength: maxLength.control.value }),
+    (asked) =>
+      call("draftRoute", { ...asked, prefix: prefix.control.value, origin: origin.control.value, maxLength: maxLength.control.value }),
     el("div", "columns", prefix.node, origin.node, maxLength.node),
   );
 }
@@ -81,5 +82,9 @@ function recordsCard(records, within, query) {
       place,
     );
   };
-  return card("Records", records.length > 0 ? records.map(view) : hint("There is no record here."), buttonLink("Add a record", "record", { within }));
+  return card(
+    "Records",
+    records.length > 0 ? records.map(view) : hint("There is no record here."),
+    buttonLink("Add a record", "record", { within }),
+  );
 }

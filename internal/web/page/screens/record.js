@@ -26,7 +26,13 @@ function creation(within) {
   const editor = fieldsEditor([], offered);
   /** @type {import("../member/drafting.js").Drafter} */
   const drafter = (asked) =>
-    call("draftRecord", { ...asked, action: "create", range: range.control.value, holding: kind.chosen() === "holding", fields: editor.changed() });
+    call("draftRecord", {
+      ...asked,
+      action: "create",
+      range: range.control.value,
+      holding: kind.chosen() === "holding",
+      fields: editor.changed(),
+    });
   return card("", draftForm("Review the record", drafter, range.node, kind.node, editor.node));
 }
 
@@ -43,6 +49,10 @@ async function edit(query, title, signal) {
   const editor = fieldsEditor(fields, offered);
   return card(
     title,
-    draftForm("Review the record", (asked) => call("draftRecord", { ...asked, action: "edit", range, holding, at, fields: editor.changed() }), editor.node),
+    draftForm(
+      "Review the record",
+      (asked) => call("draftRecord", { ...asked, action: "edit", range, holding, at, fields: editor.changed() }),
+      editor.node,
+    ),
   );
 }

@@ -32,7 +32,10 @@ export const review = (parameter, signal) => {
     fill(next, await nextStep(desk, reviewed, open));
     return [effectsView(draft, reviewed), signatures, next];
   };
-  return [heading("Review", "Read what this does. It is worked out from the very bytes that are signed."), later("Checking the draft against the registry", draw)];
+  return [
+    heading("Review", "Read what this does. It is worked out from the very bytes that are signed."),
+    later("Checking the draft against the registry", draw),
+  ];
 };
 
 /**
@@ -62,7 +65,11 @@ async function nextStep(desk, review, open) {
   }
   if (!open) return [notice("info", "To sign, open your key"), keyChooser(redraw)];
   if (review.canSign) return [signing(desk, review, open), withdrawal(draft, review)];
-  return [notice("info", "There is nothing for your key to sign", p(review.signerNote)), await passOn(draft, "Pass it on"), withdrawal(draft, review)];
+  return [
+    notice("info", "There is nothing for your key to sign", p(review.signerNote)),
+    await passOn(draft, "Pass it on"),
+    withdrawal(draft, review),
+  ];
 }
 
 /**
@@ -97,7 +104,11 @@ function settling({ draft, show }) {
     "This was sent, and its outcome is unknown",
     p("Settling sends the same signed change again. If it was saved, you get its receipt. It is never made twice."),
     action({ label: "Settle it", doing: "Submitting", act: () => submit(draft, show), primary: true }),
-    folded("Give up on it", p("The registry may still save it, and this page will no longer remind you."), action({ label: "Forget it", doing: "Forgetting", act: forget })),
+    folded(
+      "Give up on it",
+      p("The registry may still save it, and this page will no longer remind you."),
+      action({ label: "Forget it", doing: "Forgetting", act: forget }),
+    ),
   );
 }
 

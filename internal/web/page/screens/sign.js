@@ -13,10 +13,16 @@ async function open(request) {
 
 /** @type {import("../ui/links.js").Screen} */
 export const sign = () => {
-  const link = textField("Link to a draft", { required: true, help: "Paste it here if it leads to a page other than the one that you trust." });
+  const link = textField("Link to a draft", {
+    required: true,
+    help: "Paste it here if it leads to a page other than the one that you trust.",
+  });
   const doing = "Reading the draft";
   return [
-    heading("Sign a draft", "Open a sale, an enrolment or a claim that was sent to you. You see what it does before you sign. The registrar approves here too."),
+    heading(
+      "Sign a draft",
+      "Open a sale, an enrolment or a claim that was sent to you. You see what it does before you sign. The registrar approves here too.",
+    ),
     dropZone({ label: "Choose a draft", doing, act: async (file) => open({ file: await contentOf(file) }) }),
     card("", form({ submit: "Open the link", doing, act: () => open({ link: link.control.value }) }, link.node)),
   ];

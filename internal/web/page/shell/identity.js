@@ -11,7 +11,10 @@ export async function showIdentity() {
     fill(part("registry"), registry);
     fill(
       part("footer"),
-      p(`Served by ${origin}, with Cadastre ${release}. Whoever serves this page could steal a key that is used in it. `, link("About this page", "about")),
+      p(
+        `Served by ${origin}, with Cadastre ${release}. Whoever serves this page could steal a key that is used in it. `,
+        link("About this page", "about"),
+      ),
     );
   } catch {
     // The Go client did not start, and the banners say why.

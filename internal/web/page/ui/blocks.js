@@ -77,7 +77,14 @@ export function row(...content) {
 
 /** @param {Content[]} items */
 export function list(items) {
-  return items.length > 0 && el("ul", "", items.filter(Boolean).map((item) => el("li", "", item)));
+  return (
+    items.length > 0 &&
+    el(
+      "ul",
+      "",
+      items.filter(Boolean).map((item) => el("li", "", item)),
+    )
+  );
 }
 
 /**
@@ -86,7 +93,14 @@ export function list(items) {
  */
 export function facts(pairs) {
   const given = pairs.filter(([, value]) => value);
-  return given.length > 0 && el("dl", "facts", given.map(([name, value]) => el("div", "", el("dt", "", name), el("dd", "", value))));
+  return (
+    given.length > 0 &&
+    el(
+      "dl",
+      "facts",
+      given.map(([name, value]) => el("div", "", el("dt", "", name), el("dd", "", value))),
+    )
+  );
 }
 
 /**

@@ -71,7 +71,13 @@ export function oneOf(legend, options) {
   const name = newID();
   const boxes = options.map(([, label], i) => checkbox(label, { type: "radio", name, checked: i === 0 }));
   const chosen = () => (options[boxes.findIndex((box) => box.control.checked)] ?? options[0])[0];
-  return { node: group(legend, boxes.map((box) => box.node)), chosen };
+  return {
+    node: group(
+      legend,
+      boxes.map((box) => box.node),
+    ),
+    chosen,
+  };
 }
 
 /** @typedef {() => Promise<Content | void> | Content | void} Act What it returns is shown, and so is what it throws. */

@@ -25,7 +25,12 @@ export function fieldsView(fields) {
 /** @param {Holder} holder */
 function holderView({ party, fields, origin, custodial, signing, contacts }) {
   return [
-    card(["Holder: ", partyLink(party)], custodial && el("p", "", badge("plain", "Not yet claimed by its member")), fieldsView(fields), hint(origin)),
+    card(
+      ["Holder: ", partyLink(party)],
+      custodial && el("p", "", badge("plain", "Not yet claimed by its member")),
+      fieldsView(fields),
+      hint(origin),
+    ),
     contacts &&
       card(
         "Contacts",
@@ -46,7 +51,8 @@ function holdingsView(holdings) {
 
 /** @param {RegisteredRecord[]} records */
 function recordsView(records) {
-  const view = (/** @type {RegisteredRecord} */ { title, fields, origin }) => el("div", "item", el("h3", "", title), fieldsView(fields), hint(origin));
+  const view = (/** @type {RegisteredRecord} */ { title, fields, origin }) =>
+    el("div", "item", el("h3", "", title), fieldsView(fields), hint(origin));
   return card("Records", records.map(view));
 }
 
@@ -66,7 +72,13 @@ function routingView(routing) {
 /** @param {AsSet[]} sets */
 function setsView(sets) {
   const view = (/** @type {AsSet} */ { name, query, origin, members }) =>
-    el("div", "item", el("h3", "", link(code(name), "lookup", { q: query })), members && el("p", "", code(members.join(" "))), hint(origin));
+    el(
+      "div",
+      "item",
+      el("h3", "", link(code(name), "lookup", { q: query })),
+      members && el("p", "", code(members.join(" "))),
+      hint(origin),
+    );
   return card("AS sets", sets.map(view));
 }
 

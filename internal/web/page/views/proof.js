@@ -24,7 +24,9 @@ export function proofView({ checkpoint, cosigned, ageSeconds, stale, witnesses, 
     p(
       `Cosigned by ${witnesses.signed.length} of ${witnesses.total} witnesses`,
       mirrors.total > 0 && ` and ${mirrors.signed.length} of ${mirrors.total} mirrors`,
-      ageSeconds === undefined ? ". Its age is unknown, since this device’s clock is behind." : `, ${duration(ageSeconds)} before it was read.`,
+      ageSeconds === undefined
+        ? ". Its age is unknown, since this device’s clock is behind."
+        : `, ${duration(ageSeconds)} before it was read.`,
     ),
     folded(
       "What was proven",

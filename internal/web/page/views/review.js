@@ -6,16 +6,21 @@ import { el } from "../ui/dom.js";
 import { save } from "../ui/files.js";
 import { action } from "../ui/forms.js";
 
-/** @import { Attachment, Effect, Review } from "../jobs.js" */
+/** @import { EnclosedDocument, Effect, Review } from "../jobs.js" */
 
 /**
  * @param {string} draft
- * @param {Attachment} document
+ * @param {EnclosedDocument} document
  * @param {number} i
  */
 function documentView(draft, { hash, bytes }, i) {
-  const act = () => call("draftDocument", { draft, hash }).then(({ name, content }) => save(name, content));
-  return el("div", "document", action({ label: `Save document ${i + 1}`, doing: "Saving", act }), hint(`${bytes.toLocaleString("en")} bytes, `, code(hash)));
+  const act = () => call("draftDocument", { draft, hash }).then(({ name, data }) => save(name, data));
+  return el(
+    "div",
+    "document",
+    action({ label: `Save document ${i + 1}`, doing: "Saving", act }),
+    hint(`${bytes.toLocaleString("en")} bytes, `, code(hash)),
+  );
 }
 
 /**
