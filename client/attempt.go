@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client/internal/transport"
 )
@@ -251,7 +249,7 @@ func (r *writeRequest) post(ctx context.Context, e *endpoint) delivery {
 	})
 }
 
-func (r *writeRequest) exchange(ctx context.Context, limit time.Duration, e *endpoint, pool *fasthttp.HostClient, path string, body []byte) delivery {
+func (r *writeRequest) exchange(ctx context.Context, limit time.Duration, e *endpoint, pool *transport.Pool, path string, body []byte) delivery {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	d := delivery{to: e}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"meridian.example/cadastre/internal/base/durable"
@@ -21,33 +20,27 @@ func (p Pending) TakeTurn(ctx context.Context, waiting func()) (end func(), err 
 	if err := durable.Reporting.MkdirAll(p.dir, 0o700); err != nil {
 		return nil, err
 	}
-	dir, err := os.Open(p.dir)
-	if err != nil {
-		return nil, err
-	}
-	ended := make(chan struct{})
-	end = sync.OnceFunc(func() {
-		close(ended)
-		_ = syscall.Flock(int(dir.Fd()), syscall.LOCK_UN) // closing unlocks too, unless a child is just being started
-		_ = dir.Close()
-	})
 	waiting = sync.OnceFunc(waiting)
 	hasStopped := p.watchForLife()
 	// It polls, since a wait in flock cannot be ended.
 	for pauses := retry.Doubling(time.Millisecond, 50*time.Millisecond); ; {
-		if err = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+		lock, err := durable.Lock(p.dir)
+		if err == nil {
 			_ = os.WriteFile(p.signOfLife(), nil, 0o600) // see showLife
+			ended := make(chan struct{})
 			go p.showLife(ended)
-			return end, nil
+			return sync.OnceFunc(func() {
+				close(ended)
+				_ = lock.Close() // it was never written
+			}), nil
 		}
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			if waiting(); !hasStopped() && pauses.Wait(ctx) {
-				continue
-			}
+		if !errors.Is(err, durable.ErrLocked) {
+			return nil, err
+		}
+		if waiting(); hasStopped() || !pauses.Wait(ctx) {
 			err = cmp.Or(ctx.Err(), fmt.Errorf("another process has held it for %s without running: resume or end that one, and try again", p.patience))
+			return nil, fmt.Errorf("locking %s: %w", p.dir, err)
 		}
-		end()
-		return nil, fmt.Errorf("locking %s: %w", p.dir, err)
 	}
 }
 

@@ -7,12 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"meridian.example/cadastre/internal/base/durable"
@@ -141,14 +141,11 @@ func (f *File) Locked(ctx context.Context, update func() error) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	dir, err := os.Open(f.dir)
+	lock, err := f.lock(ctx)
 	if err != nil {
-		return Error{err}
-	}
-	defer dir.Close() // which unlocks it
-	if err := f.lock(ctx, dir); err != nil {
 		return err
 	}
+	defer lock.Close()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if ctx.Err() != nil { // the client may have been closed
@@ -162,18 +159,18 @@ func (f *File) Locked(ctx context.Context, update func() error) error {
 }
 
 // lock takes the directory's lock. It polls, since a wait in flock cannot be ended.
-func (f *File) lock(ctx context.Context, dir *os.File) error {
+func (f *File) lock(ctx context.Context) (io.Closer, error) {
 	for pauses := retry.Doubling(time.Millisecond, 8*time.Millisecond); ; {
-		err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		blocked := errors.Is(err, syscall.EWOULDBLOCK)
+		lock, err := durable.Lock(f.dir)
+		blocked := errors.Is(err, durable.ErrLocked)
 		f.blocked.Store(blocked)
 		switch {
 		case err == nil:
-			return nil
+			return lock, nil
 		case !blocked:
-			return Error{err}
+			return nil, Error{err}
 		case !pauses.Wait(ctx):
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }

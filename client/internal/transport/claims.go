@@ -4,8 +4,6 @@ import (
 	"strconv"
 	"sync/atomic"
 
-	"github.com/valyala/fasthttp"
-
 	"meridian.example/cadastre/api"
 )
 
@@ -18,19 +16,19 @@ type Claims struct {
 	Direct, Proxied atomic.Bool
 }
 
-func (c *Claims) note(resp *fasthttp.Response) {
-	if len(resp.Header.Peek(api.HeaderHolds)) > 0 {
+func (c *Claims) note(header func(name string) []byte) {
+	if len(header(api.HeaderHolds)) > 0 {
 		c.Holds.Store(true)
 	}
-	if len(resp.Header.Peek(api.HeaderAlarm)) > 0 {
+	if len(header(api.HeaderAlarm)) > 0 {
 		c.Alarm.Store(true)
 	}
-	if value := resp.Header.Peek(api.HeaderFenced); len(value) > 0 {
+	if value := header(api.HeaderFenced); len(value) > 0 {
 		epoch, _ := strconv.ParseUint(string(value), 10, 64) // nonsense claims nothing
 		c.Fenced.Store(epoch)
 	}
 	if !c.Direct.Load() && !c.Proxied.Load() {
-		proxied := len(resp.Header.Server()) > 0 || len(resp.Header.Peek(fasthttp.HeaderVia)) > 0
+		proxied := len(header("Server")) > 0 || len(header("Via")) > 0
 		c.Proxied.Store(proxied)
 		c.Direct.Store(!proxied)
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-
-	"github.com/valyala/fasthttp"
 )
 
 // A dialError means that no byte of the request was sent.
@@ -16,12 +14,12 @@ func (e dialError) Unwrap() error { return e.error }
 // IsUnsent reports whether no byte of a request was sent.
 func IsUnsent(err error) bool {
 	_, undialled := errors.AsType[dialError](err)
-	return undialled || errors.Is(err, fasthttp.ErrNoFreeConns)
+	return undialled || errors.Is(err, errNoConnection)
 }
 
 // IsTimeout reports whether a request ran out of time, at any step.
 func IsTimeout(err error) bool {
-	return errors.Is(err, fasthttp.ErrTimeout) || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) || IsSlowStart(err)
+	return errors.Is(err, errTimeout) || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) || IsSlowStart(err)
 }
 
 // IsSlowStart reports whether a connection was not made in time.

@@ -1,3 +1,5 @@
+//go:build !js
+
 package transport
 
 import (
@@ -49,6 +51,9 @@ type pipelinedConn struct {
 	requests []byte
 	used     time.Time
 }
+
+// pays reports whether a lookup should share a connection, when so many others are under way.
+func (*pipeline) pays(others int32) bool { return others >= pipelineAfter }
 
 // get returns the body of the reply to a GET for target.
 func (p *pipeline) get(target string, until time.Time) ([]byte, error) {
@@ -168,8 +173,8 @@ func (p *pipeline) send(l *pipelinedConn, burst []*call) ([]*call, error) {
 		if err := resp.ReadLimitBody(l.replies, p.pool.MaxResponseBodySize); err != nil {
 			return burst[i:], err
 		}
-		p.claims.note(resp)
-		c.done <- readReply(resp, func(body []byte) error {
+		p.claims.note(resp.Header.Peek)
+		c.done <- readReply(resp.StatusCode(), resp.Body(), func(body []byte) error {
 			c.body = append([]byte(nil), body...)
 			return nil
 		})

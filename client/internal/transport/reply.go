@@ -2,10 +2,9 @@ package transport
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"unicode"
-
-	"github.com/valyala/fasthttp"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/history"
@@ -30,14 +29,14 @@ type statusError int
 func (e statusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e)) }
 
 // readReply passes a good reply's body to use, and makes any other an error.
-func readReply(resp *fasthttp.Response, use func([]byte) error) error {
-	if resp.StatusCode() == fasthttp.StatusOK {
-		return use(resp.Body())
+func readReply(status int, body []byte, use func([]byte) error) error {
+	if status == http.StatusOK {
+		return use(body)
 	}
 	var reply api.Error
 	// A proxy's error may have the same shape, and says nothing of what the replica did.
-	if DecodeReply(resp.Body(), &reply) != nil || reply.Status() != resp.StatusCode() {
-		return statusError(resp.StatusCode())
+	if DecodeReply(body, &reply) != nil || reply.Status() != status {
+		return statusError(status)
 	}
 	reply.Message = Printable(reply.Message)
 	return &reply

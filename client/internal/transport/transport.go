@@ -7,7 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -15,19 +15,16 @@ import (
 	"time"
 
 	"filippo.io/torchwood"
-	"github.com/valyala/fasthttp"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/base/retry"
-	"meridian.example/cadastre/trust"
 )
 
 const (
 	// ReadAttempt limits a dial, a burst of lookups, and a request whose context sets no deadline.
-	ReadAttempt = 2 * time.Second
+	ReadAttempt  = 2 * time.Second
+	maxReadBytes = 8 << 20
 	// maxTileBytes is the size of a tile of the largest entries, each after its length.
 	maxTileBytes = torchwood.TileWidth * (2 + entry.MaxSize)
 )
@@ -37,15 +34,15 @@ type Node struct {
 	URL string
 	// Writes hold their connection for a second or more, so they have a pool
 	// of their own and cannot keep reads waiting.
-	Reads, Writes, Records *fasthttp.HostClient
+	Reads, Writes, Records *Pool
 	// Histories is for pages of history, which may carry wide verdicts. So may the reply to a write.
-	Histories *fasthttp.HostClient
+	Histories *Pool
 	// Tiles is for the log's entry tiles, which may be larger than any other read.
-	Tiles *fasthttp.HostClient
+	Tiles *Pool
 	// TileBytes counts what that pool has received.
 	TileBytes atomic.Int64
 	// Documents is Writes, or without TLS a pool that stays on this machine.
-	Documents *fasthttp.HostClient
+	Documents *Pool
 	pipeline  *pipeline
 	// Reading counts the reads under way.
 	Reading atomic.Int32
@@ -58,66 +55,9 @@ func (n *Node) Init(address string, config *tls.Config) error {
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return fmt.Errorf("%q is not an http or https URL", address)
 	}
-	secure := u.Scheme == "https"
-	secured := func(plain fasthttp.DialFuncWithTimeout) fasthttp.DialFuncWithTimeout {
-		if secure {
-			return dialTLS(plain, config, u.Hostname())
-		}
-		return plain
-	}
-	connect := secured(dial)
-	pool := func(size, maxReply int) *fasthttp.HostClient {
-		return &fasthttp.HostClient{
-			Addr:                fasthttp.AddMissingPort(u.Host, secure),
-			IsTLS:               secure,
-			DialTimeout:         connect,
-			MaxConns:            size,
-			MaxConnWaitTimeout:  time.Minute,
-			MaxResponseBodySize: maxReply,
-			// Every resend must be ours, or a refusal of the second attempt
-			// would hide that the first may have landed.
-			MaxIdemponentCallAttempts: 1,
-			NoDefaultUserAgentHeader:  true,
-			DisablePathNormalizing:    true,
-		}
-	}
-	*n = Node{
-		URL:       strings.TrimSuffix(address, "/"),
-		Reads:     pool(1024, 8<<20),
-		Writes:    pool(4096, history.MaxReplyBytes),
-		Histories: pool(1024, history.MaxReplyBytes),
-		Tiles:     pool(1024, maxTileBytes),
-		Records:   pool(4, trust.MaxFileBytes),
-	}
-	n.Tiles.DialTimeout = secured(dialCounting(&n.TileBytes))
-	n.Documents = n.Writes
-	if !secure {
-		n.Documents = pool(n.Writes.MaxConns, n.Writes.MaxResponseBodySize)
-		n.Documents.DialTimeout = func(address string, timeout time.Duration) (net.Conn, error) {
-			conn, err := direct.DialLoopback(address, func() (net.Conn, error) { return n.Writes.DialTimeout(address, timeout) })
-			if err != nil {
-				return nil, dialError{err}
-			}
-			return conn, nil
-		}
-	}
-	n.pipeline = &pipeline{
-		pool:   n.Reads,
-		claims: &n.Claims,
-		head:   "GET " + strings.TrimSuffix(u.EscapedPath(), "/"),
-		tail:   " HTTP/1.1\r\nHost: " + u.Host + "\r\n\r\n",
-	}
+	*n = Node{URL: strings.TrimSuffix(address, "/")}
+	n.connect(u, config)
 	return nil
-}
-
-func (n *Node) Close() {
-	n.Reads.CloseIdleConnections()
-	n.Writes.CloseIdleConnections()
-	n.Documents.CloseIdleConnections()
-	n.Records.CloseIdleConnections()
-	n.Histories.CloseIdleConnections()
-	n.Tiles.CloseIdleConnections()
-	n.pipeline.close()
 }
 
 // Get sends a GET for target, a path with its query. The reply is only valid
@@ -128,7 +68,7 @@ func (n *Node) Get(ctx context.Context, target string, use func([]byte) error) e
 }
 
 // GetOn is Get on the connections of one pool.
-func (n *Node) GetOn(ctx context.Context, pool *fasthttp.HostClient, target string, use func([]byte) error) error {
+func (n *Node) GetOn(ctx context.Context, pool *Pool, target string, use func([]byte) error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -141,7 +81,7 @@ func (n *Node) GetOn(ctx context.Context, pool *fasthttp.HostClient, target stri
 func (n *Node) Lookup(target string, shared bool, until time.Time) (body []byte, err error) {
 	others := n.Reading.Add(1) - 1
 	defer n.Reading.Add(-1)
-	if shared && others >= pipelineAfter {
+	if shared && n.pipeline.pays(others) {
 		body, err = n.pipeline.get(target, until)
 		// A shared connection waits only ReadAttempt. A lookup that has longer goes on alone.
 		if !IsTimeout(err) || time.Until(until) < ReadAttempt {
@@ -165,7 +105,7 @@ func (n *Node) Post(ctx context.Context, target string, body []byte) ([]byte, er
 }
 
 // PostOn is Post on the connections of one pool.
-func (n *Node) PostOn(ctx context.Context, pool *fasthttp.HostClient, target string, body []byte) ([]byte, error) {
+func (n *Node) PostOn(ctx context.Context, pool *Pool, target string, body []byte) ([]byte, error) {
 	var reply []byte
 	done := make(chan error, 1)
 	until := Deadline(ctx, 0)
@@ -185,7 +125,7 @@ func (n *Node) PostOn(ctx context.Context, pool *fasthttp.HostClient, target str
 
 // Exchange makes a request, and passes the reply's body to use. A proxy may deal each request to another server, and
 // one read takes several requests, so a request that met a server which is behind is repeated alone, until time runs out.
-func (n *Node) Exchange(pool *fasthttp.HostClient, target string, body []byte, until time.Time, use func([]byte) error) error {
+func (n *Node) Exchange(pool *Pool, target string, body []byte, until time.Time, use func([]byte) error) error {
 	err := n.exchangeOnce(pool, target, body, until, use)
 	if err == nil || pool == n.Writes || pool == n.Documents || !n.Claims.Proxied.Load() {
 		return err
@@ -203,10 +143,10 @@ func (n *Node) Exchange(pool *fasthttp.HostClient, target string, body []byte, u
 }
 
 // GetShown is GetOn for what this URL has just named. A server that lacks it is another one, even if no header shows a proxy.
-func (n *Node) GetShown(ctx context.Context, pool *fasthttp.HostClient, target string, use func([]byte) error) (err error) {
+func (n *Node) GetShown(ctx context.Context, pool *Pool, target string, use func([]byte) error) (err error) {
 	retry.AmongServers(ctx, func() bool {
 		err = n.GetOn(ctx, pool, target, use)
-		return isBehind(err) || hasCode(err, api.CodeNotFound) || errors.Is(err, statusError(fasthttp.StatusNotFound))
+		return isBehind(err) || hasCode(err, api.CodeNotFound) || errors.Is(err, statusError(http.StatusNotFound))
 	})
 	return err
 }
@@ -221,27 +161,6 @@ func isBehind(err error) bool { return hasCode(err, api.CodeBehind) }
 func hasCode(err error, code string) bool {
 	reply, ok := errors.AsType[*api.Error](err)
 	return ok && reply.Code == code
-}
-
-func (n *Node) exchangeOnce(pool *fasthttp.HostClient, target string, body []byte, until time.Time, use func([]byte) error) error {
-	req := fasthttp.AcquireRequest()
-	resp := fasthttp.AcquireResponse()
-	defer fasthttp.ReleaseRequest(req)
-	defer fasthttp.ReleaseResponse(resp)
-	req.SetRequestURI(n.URL + target)
-	if body != nil {
-		req.Header.SetMethod(fasthttp.MethodPost)
-		req.SetBodyRaw(body)
-	}
-	if err := pool.DoDeadline(req, resp, until); err != nil {
-		// The node may have restarted, which leaves every pooled connection dead.
-		if !errors.Is(err, fasthttp.ErrTimeout) && !errors.Is(err, direct.ErrPlain) {
-			n.Close()
-		}
-		return err
-	}
-	n.Claims.note(resp)
-	return readReply(resp, use)
 }
 
 // Deadline returns the end of a request that may take limit, or with 0, as long as ctx lasts.

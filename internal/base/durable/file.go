@@ -10,7 +10,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -132,7 +131,7 @@ func DropCachedIn(dir string) {
 // OpenRegular opens a file on a suspect disk for reading. It refuses pipes
 // and devices, which could block or never end.
 func OpenRegular(path string) (*os.File, fs.FileInfo, error) {
-	f, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	f, err := os.OpenFile(path, os.O_RDONLY|nonblocking, 0)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -243,8 +242,7 @@ func stat(path string) fs.FileInfo {
 
 // shared reports whether a file is a symbolic link, or has other hard links.
 func shared(info fs.FileInfo) bool {
-	st, ok := info.Sys().(*syscall.Stat_t)
-	return info.Mode()&fs.ModeSymlink != 0 || ok && st.Nlink > 1
+	return info.Mode()&fs.ModeSymlink != 0 || hasOtherLinks(info)
 }
 
 // Unshare gives path its own storage, so that it can be changed in place.

@@ -5,32 +5,19 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 )
 
+// ErrLocked is why Lock fails if the directory is in use.
+var ErrLocked = errors.New("another process is using that directory; stop it first")
+
 // Lock keeps other processes from locking dir until the result is closed or
-// this process ends. It writes nothing.
+// this process ends. It writes nothing. In a browser, each tab is a process.
 func Lock(dir string) (io.Closer, error) {
 	d, err := os.Open(dir)
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(d.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			err = errors.New("another process is using that directory; stop it first")
-		}
-		return nil, errors.Join(fmt.Errorf("locking %s: %w", dir, err), d.Close())
-	}
-	return lock{d}, nil
-}
-
-type lock struct{ dir *os.File }
-
-// Close unlocks first. A child process that is just being started shares the
-// descriptor, and closing would leave the lock with it.
-func (l lock) Close() error {
-	_ = syscall.Flock(int(l.dir.Fd()), syscall.LOCK_UN) // if it fails, so does Close
-	return l.dir.Close()
+	return take(d, false)
 }
 
 // LockFile waits for the lock on a file, which it creates if need be. It is for
@@ -40,11 +27,25 @@ func LockFile(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
-		err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX)
-	}
+	return take(f, true)
+}
+
+func take(f *os.File, wait bool) (io.Closer, error) {
+	unlock, err := lockOpen(f, wait)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("locking %s: %w", path, err), f.Close())
+		return nil, errors.Join(fmt.Errorf("locking %s: %w", f.Name(), err), f.Close())
 	}
-	return lock{f}, nil
+	return lock{f, unlock}, nil
+}
+
+type lock struct {
+	file   *os.File
+	unlock func()
+}
+
+// Close unlocks first. A child process that is just being started shares the
+// descriptor, and closing would leave the lock with it.
+func (l lock) Close() error {
+	l.unlock()
+	return l.file.Close()
 }

@@ -12,7 +12,7 @@ func TestAClosedLockIsNotKeptByACopyOfItsDescriptor(t *testing.T) {
 		t.Fatal(err)
 	}
 	// A child has such a copy between its fork and its exec.
-	inherited, err := syscall.Dup(int(first.(lock).dir.Fd()))
+	inherited, err := syscall.Dup(int(first.(lock).file.Fd()))
 	if err != nil || first.Close() != nil {
 		t.Fatal(err)
 	}

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 )
 
 // reserveStep is how much a Reserve grows at a time, so that few writes wait for it.
@@ -70,7 +69,7 @@ func (r *Reserve) clear() error {
 	if err := SyncDir(filepath.Dir(r.path)); err != nil {
 		return err
 	}
-	if info := stat(r.name()); info != nil && info.Sys().(*syscall.Stat_t).Nlink > 1 { // Other hard links keep their content.
+	if info := stat(r.name()); info != nil && hasOtherLinks(info) { // Other hard links keep their content.
 		return Remove(r.name())
 	}
 	f, err := os.OpenFile(r.name(), os.O_WRONLY|os.O_CREATE, r.perm)
@@ -82,7 +81,7 @@ func (r *Reserve) clear() error {
 	if err != nil {
 		return err
 	}
-	held := info.Sys().(*syscall.Stat_t).Blocks * 512
+	held := allocated(info)
 	if info.Size() > 0 && !zeroInPlace(f, info.Size()) {
 		if err := f.Truncate(0); err != nil {
 			return err

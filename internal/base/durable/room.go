@@ -20,13 +20,6 @@ func CheckRoom(dir string, bytes int64) error {
 	return errors.Join(err, f.Close())
 }
 
-// Free returns the bytes that can still be written in dir.
-func Free(dir string) (uint64, error) {
-	var stat syscall.Statfs_t
-	err := syscall.Statfs(dir, &stat)
-	return stat.Bavail * uint64(stat.Bsize), err
-}
-
 // IsFull reports whether a write failed for lack of room.
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)

@@ -3,13 +3,12 @@ package stored
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/uncached"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/segment"
@@ -22,9 +21,7 @@ type directory string
 func Directory(path string) *Source {
 	s := newSource(directory(path), false)
 	if info, err := os.Stat(path); err == nil {
-		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-			s.device = fmt.Sprint(stat.Dev)
-		}
+		s.device = durable.Device(info)
 	}
 	return s
 }

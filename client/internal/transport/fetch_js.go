@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/trust"
+)
+
+// A Pool is the limits on one kind of request. The connections are the browser's.
+type Pool struct {
+	maxReply int64
+	received *atomic.Int64
+	// private is set if requests may carry documents.
+	private bool
+}
+
+// A browser does not say how far a failed request came, so any may have been sent.
+var errTimeout, errNoConnection = os.ErrDeadlineExceeded, errors.New("no connection")
+
+// A browser shares connections by itself.
+type pipeline struct{}
+
+func (*pipeline) pays(int32) bool { return false }
+
+func (*pipeline) get(string, time.Time) ([]byte, error) { return nil, errors.ErrUnsupported }
+
+func (n *Node) connect(*url.URL, *tls.Config) {
+	pool := func(maxReply int64) *Pool { return &Pool{maxReply: maxReply, received: new(atomic.Int64)} }
+	n.Reads, n.Records = pool(maxReadBytes), pool(trust.MaxFileBytes)
+	n.Writes, n.Histories, n.Documents = pool(history.MaxReplyBytes), pool(history.MaxReplyBytes), pool(history.MaxReplyBytes)
+	n.Tiles = &Pool{maxReply: maxTileBytes, received: &n.TileBytes}
+	n.Documents.private = true
+}
+
+func (n *Node) Close() {}
+
+func (n *Node) exchangeOnce(pool *Pool, target string, body []byte, until time.Time, use func([]byte) error) error {
+	ctx, cancel := context.WithDeadline(context.Background(), until)
+	defer cancel()
+	method := http.MethodGet
+	if body != nil {
+		method = http.MethodPost
+	}
+	req, err := http.NewRequestWithContext(ctx, method, n.URL+target, bytes.NewReader(body))
+	if err == nil && pool.private {
+		err = direct.CheckPrivate(req.URL)
+	}
+	if err != nil {
+		return dialError{err}
+	}
+	resp, err := new(direct.Transport).RoundTrip(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(counted{io.LimitReader(resp.Body, pool.maxReply+1), pool.received})
+	if err != nil {
+		return err
+	}
+	if int64(len(reply)) > pool.maxReply {
+		return fmt.Errorf("its reply is longer than %d bytes", pool.maxReply)
+	}
+	n.Claims.note(func(name string) []byte { return []byte(resp.Header.Get(name)) })
+	return readReply(resp.StatusCode, reply, use)
+}
+
+type counted struct {
+	io.Reader
+	total *atomic.Int64
+}
+
+func (c counted) Read(p []byte) (int, error) {
+	n, err := c.Reader.Read(p)
+	c.total.Add(int64(n))
+	return n, err
+}

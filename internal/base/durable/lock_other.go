@@ -1,0 +1,13 @@
+//go:build !unix && !js
+
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"os"
+)
+
+func lockOpen(*os.File, bool) (unlock func(), err error) {
+	return nil, fmt.Errorf("%w on this system: use the registry's page, or Unix", errors.ErrUnsupported)
+}
