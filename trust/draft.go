@@ -24,6 +24,9 @@ const (
 // proofs that they check before they sign.
 func MarshalDraft(s Statement) []byte {
 	file := s.Marshal()
+	if f, ok := s.(*Fence); ok {
+		return appendPieces(file, briefingMark, f.Briefing)
+	}
 	r, ok := s.(*Record)
 	if !ok {
 		return file

@@ -17,6 +17,10 @@ type Fence struct {
 	Record     Hash   // digest of the epoch's record
 	Reason     string // for people only
 	Signatures Approvals
+
+	// Briefing tells a trustee what is to follow the fence. It is not signed or logged, and only
+	// MarshalDraft writes it. Whoever uses it must check it against Reason.
+	Briefing []byte `json:"-"`
 }
 
 // Fence drafts the order that closes e.
@@ -57,7 +61,11 @@ func ParseFence(file []byte) (*Fence, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readFence(s)
+	f, err := readFence(s)
+	if err == nil {
+		f.Briefing = readPieces(file, briefingMark)
+	}
+	return f, err
 }
 
 func readFence(s section) (*Fence, error) {

@@ -95,6 +95,7 @@ func ParseStatement(file []byte) (Statement, error) {
 		b.Records[0].readComments(file)
 		return b.Records[0], nil
 	case len(b.Records) == 0 && b.Fence != nil:
+		b.Fence.Briefing = readPieces(file, briefingMark)
 		return b.Fence, nil
 	}
 	return nil, errors.New("want a file with exactly one epoch record or fence order")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -37,6 +38,19 @@ type PostedReply struct {
 // New returns a board with no letters.
 func New(chain *trust.Chain) *Board {
 	return &Board{Chain: chain, Replies: map[sig.PublicKey]PostedReply{}}
+}
+
+// Read returns the board of some letters.
+func Read(chain *trust.Chain, letters []mailbox.Letter) *Board {
+	b := New(chain)
+	for _, l := range letters {
+		if l.Role == mailbox.Commander {
+			b.AddCall(l.From, l.Sent, l.Body)
+		} else {
+			b.AddReply(l.From, l.Sent, l.Body)
+		}
+	}
+	return b
 }
 
 // AddCall takes a commander's letter. An empty one has withdrawn its call.

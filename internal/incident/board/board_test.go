@@ -18,6 +18,7 @@ import (
 
 var (
 	now       = time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)
+	drafter   = trusttest.Key("drafter")
 	commander = trusttest.Key("operator").Public()
 )
 
@@ -29,7 +30,7 @@ func scene(t testing.TB) (*trust.Chain, *board.Proposal, *trust.Record) {
 	record.Pool.Contacts = slices.Clone(record.Pool.Contacts)
 	record.Pool.Contacts[0].Key = trusttest.Key("new registrar").Public()
 	p := board.Propose(trust.Recovery, chain.Current(), "a <stolen> key")
-	p.Config, p.Pool = record.Config.Clone(), record.Pool
+	p.Config, p.Pool, p.Drafter = record.Config.Clone(), record.Pool, drafter.Public()
 	p.Ruling.Stolen = []ruling.DraftTheft{{Key: trusttest.Key("member").Public(), Since: new(time.Date(2020, 1, 1, 0, 0, 0, 0, time.FixedZone("", 7200)))}}
 	p.Members = []ceremony.MemberKey{{Holder: "ORG-\x1b[2J", Key: trusttest.Key("new member").Public()}}
 	return chain, p, record
@@ -53,9 +54,12 @@ func TestAFenceNamesAllOfItsProposal(t *testing.T) {
 	if err := p.Check(chain); err != nil {
 		t.Fatal(err)
 	}
-	fence, err := trust.ParseFence(p.Fence().Marshal())
-	if err != nil || !p.IsNamedBy(fence) || board.ReasonOf(fence) != p.Reason || !strings.Contains(fence.Warning(), p.Reason) {
+	fence, err := trust.ParseFence(trust.MarshalDraft(p.Fence()))
+	if err != nil || !p.IsNamedBy(fence) || ceremony.ReasonOf(fence) != p.Reason || !strings.Contains(fence.Warning(), p.Reason) {
 		t.Fatalf("the fence is %+v: %v", fence, err)
+	}
+	if carried, err := board.ProposalIn(fence); err != nil || carried.Digest() != p.Digest() {
+		t.Fatalf("its file carries %+v: %v", carried, err)
 	}
 	for name, edit := range map[string]func(*board.Proposal){
 		"log key":  func(p *board.Proposal) { p.Config.LogKey = commander },
@@ -73,6 +77,10 @@ func TestAFenceNamesAllOfItsProposal(t *testing.T) {
 		}
 		if err := (&board.Call{Proposal: other, Fence: fence}).Check(chain); err == nil {
 			t.Errorf("another %s passes with the first one's fence", name)
+		}
+		fence.Briefing = other.Marshal()
+		if _, err := board.ProposalIn(fence); err == nil {
+			t.Errorf("another %s passes in the first one's file", name)
 		}
 	}
 }
@@ -104,6 +112,15 @@ func TestAProposalHidesNothing(t *testing.T) {
 	record.Operators, record.Config.LogKey = []sig.PublicKey{commander}, commander
 	if lines := p.Departures(record); len(lines) != 3 {
 		t.Errorf("with another log key and an operator it departs by %q", lines)
+	}
+}
+
+func TestOnlyItsDrafterSpeaksForAProposal(t *testing.T) {
+	chain, p, record := scene(t)
+	b := board.New(chain)
+	b.AddCall(commander, now, (&board.Call{Proposal: p, Fence: record.Fence, Record: record}).Marshal(trusttest.Key("operator")))
+	if len(b.Calls) != 0 || len(b.Problems) != 1 {
+		t.Errorf("the operator's key alone gives %d calls, and the problems %q", len(b.Calls), b.Problems)
 	}
 }
 
@@ -156,7 +173,7 @@ func TestTheStageFollowsCheckedSignatures(t *testing.T) {
 	post := func(call *board.Call) *board.Call {
 		t.Helper()
 		b.Calls = nil
-		if b.AddCall(commander, now, call.Marshal()); len(b.Calls) != 1 {
+		if b.AddCall(commander, now, call.Marshal(drafter)); len(b.Calls) != 1 {
 			t.Fatal(b.Problems)
 		}
 		return b.Calls[0].Call
@@ -187,13 +204,17 @@ func TestTheStageFollowsCheckedSignatures(t *testing.T) {
 
 func FuzzCall(f *testing.F) {
 	chain, p, record := scene(f)
-	f.Add((&board.Call{Proposal: p, Fence: p.Fence(), Receipts: [][]byte{{1}}}).Marshal())
-	f.Add((&board.Call{Proposal: p, Fence: record.Fence, Record: record}).Marshal())
+	for _, call := range []*board.Call{{Proposal: p, Fence: p.Fence(), Receipts: [][]byte{{1}}}, {Proposal: p, Fence: record.Fence, Record: record}} {
+		text, _, _ := board.Unseal(call.Marshal(drafter))
+		f.Add(text)
+		f.Add(call.Marshal(drafter))
+	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		b := board.New(chain)
 		b.AddCall(commander, now, body)
+		b.AddCall(commander, now, board.Seal(body, drafter))
 		for _, c := range b.Calls {
-			again, err := board.ParseCall(c.Marshal())
+			again, err := board.ParseCall(c.Marshal(drafter))
 			if err != nil || again.Words() != c.Words() || again.Proposal.Digest() != c.Proposal.Digest() {
 				t.Fatalf("written and read again, it differs: %v", err)
 			}

@@ -1,11 +1,16 @@
 package board
 
 import (
+	"bytes"
+	"compress/flate"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -28,28 +33,62 @@ type callForm struct {
 	Receipts [][]byte        `json:"receipts,omitempty"`
 }
 
-// Marshal returns the letter's body.
-func (c *Call) Marshal() []byte {
+const (
+	callDomain = "cadastre/call/v1\n"
+	// maxCall bounds what a letter may inflate to. Its record must fit in a trust file.
+	maxCall = trust.MaxFileBytes
+)
+
+// Marshal returns the letter's body: the signature of the proposal's Drafter, and the deflated JSON that it signs.
+func (c *Call) Marshal(drafter *sig.PrivateKey) []byte {
 	form := callForm{Proposal: c.Proposal.Marshal(), Fence: string(c.Fence.Marshal()), Receipts: c.Receipts}
 	if c.Record != nil {
 		form.Record = string(trust.MarshalDraft(c.Record))
 	}
-	body, _ := json.Marshal(form) // it has only strings, bytes and JSON
-	return body
+	text, _ := json.Marshal(form) // it has only strings, bytes and JSON
+	return seal(text, drafter)
 }
 
-// ParseCall reads what Call.Marshal writes. It checks no signature. Call Check before acting on it.
+// seal deflates since a record goes to each trustee while writes are stopped, and is mostly base64.
+func seal(text []byte, drafter *sig.PrivateKey) []byte {
+	signature := drafter.Sign(entry.Sum(callDomain, text))
+	body := bytes.NewBuffer(signature[:])
+	w, _ := flate.NewWriter(body, flate.BestSpeed) // none of these can fail on a buffer
+	_, _ = w.Write(text)
+	_ = w.Close()
+	return body.Bytes()
+}
+
+func unseal(body []byte) (text []byte, signature sig.Signature, err error) {
+	deflated := body[copy(signature[:], body):]
+	if text, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(deflated)), maxCall+1)); len(text) > maxCall {
+		err = fmt.Errorf("it inflates to over %d bytes", maxCall)
+	}
+	return text, signature, err
+}
+
+// ParseCall reads what Call.Marshal writes. It checks only the drafter's signature. Call Check before acting on it.
 func ParseCall(body []byte) (_ *Call, err error) {
 	var form callForm
-	if err := json.Unmarshal(body, &form); err != nil {
+	text, signature, err := unseal(body)
+	if err == nil {
+		err = json.Unmarshal(text, &form)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("bad letter: %w", err)
 	}
 	c := &Call{Receipts: form.Receipts}
 	if c.Proposal, err = ParseProposal(form.Proposal); err != nil {
 		return nil, err
 	}
+	if !sig.Verify(c.Proposal.Drafter, entry.Sum(callDomain, text), signature) {
+		return nil, errors.New("the letter is not signed by the drafter of its proposal")
+	}
 	if c.Fence, err = trust.ParseFence([]byte(form.Fence)); err != nil {
 		return nil, fmt.Errorf("the letter's fence: %w", err)
+	}
+	if c.Proposal.IsNamedBy(c.Fence) {
+		c.Fence.Briefing = c.Proposal.Marshal()
 	}
 	if form.Record == "" {
 		return c, nil

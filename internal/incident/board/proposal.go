@@ -34,6 +34,9 @@ type Proposal struct {
 	Epoch    uint64     `json:"epoch"`
 	Record   trust.Hash `json:"record"`
 	Reason   string     `json:"reason"`
+	// Drafter signs every Call for this proposal, and for any that amends it. It is kept in the commander's directory, and has
+	// no other use. So once people have compared a proposal's words, a stolen operator's key cannot speak for its author.
+	Drafter sig.PublicKey `json:"drafter"`
 	// Config is the next epoch's: its log key, roster, replicas and version of the rules.
 	Config trust.Config `json:"config"`
 	// DropBases is a baselist.Drop.
@@ -82,7 +85,7 @@ func ParseProposal(file []byte) (*Proposal, error) {
 	if _, err := ruling.ParseDraft(draft); err != nil {
 		return nil, fmt.Errorf("bad proposal: %w", err)
 	}
-	forUpkeep := Proposal{Kind: p.Kind, Registry: p.Registry, Epoch: p.Epoch, Record: p.Record, Reason: p.Reason, Config: p.Config, DropBases: p.DropBases, RecordVersion: p.RecordVersion}
+	forUpkeep := Proposal{Kind: p.Kind, Registry: p.Registry, Epoch: p.Epoch, Record: p.Record, Reason: p.Reason, Drafter: p.Drafter, Config: p.Config, DropBases: p.DropBases, RecordVersion: p.RecordVersion}
 	if p.Kind == trust.Upkeep && forUpkeep.Digest() != p.Digest() {
 		return nil, errors.New("bad proposal: it is for an upkeep, and has parts of a recovery")
 	}
@@ -92,24 +95,25 @@ func ParseProposal(file []byte) (*Proposal, error) {
 // Digest covers all of the proposal.
 func (p *Proposal) Digest() trust.Hash { return entry.Sum("cadastre/proposal/v1\n", p.Marshal()) }
 
-// namedBytes of a proposal's digest are in its fence's reason. Every answer of a fenced registry quotes that.
-const namedBytes = 16
-
-// Fence returns the unsigned order that goes with the proposal. Its reason ends by naming the proposal,
-// so a signature on it says what the trustee was shown, and counts for no other.
+// Fence returns the unsigned order that goes with the proposal. Its reason names the proposal, so a signature
+// on it says what the trustee was shown, and counts for no other. Its file carries the proposal: see ProposalIn.
 func (p *Proposal) Fence() *trust.Fence {
-	digest := p.Digest()
-	return &trust.Fence{Registry: p.Registry, Epoch: p.Epoch, Record: p.Record, Reason: fmt.Sprintf("%s (proposal %x)", p.Reason, digest[:namedBytes])}
+	return &trust.Fence{Registry: p.Registry, Epoch: p.Epoch, Record: p.Record, Reason: ceremony.ReasonNaming(p.Reason, p.Digest()), Briefing: p.Marshal()}
 }
 
-// ReasonOf returns the reason that people gave for a fence, without the name of any proposal.
-func ReasonOf(f *trust.Fence) string {
-	const mark = " (proposal "
-	at := len(f.Reason) - len(mark+")") - 2*namedBytes
-	if at >= 0 && strings.HasPrefix(f.Reason[at:], mark) && strings.HasSuffix(f.Reason, ")") {
-		return f.Reason[:at]
+// ProposalIn returns the proposal that travels with a fence, or nil if the fence names none. Call Check before showing it.
+func ProposalIn(f *trust.Fence) (*Proposal, error) {
+	if ceremony.ReasonOf(f) == f.Reason {
+		return nil, nil
 	}
-	return f.Reason
+	if len(f.Briefing) == 0 {
+		return nil, errors.New("this copy of the fence lacks the proposal that it names: ask for a whole copy, with its #brief lines")
+	}
+	p, err := ParseProposal(f.Briefing)
+	if err == nil && !p.IsNamedBy(f) {
+		return nil, errors.New("this copy of the fence has another proposal than it names: ask for another copy")
+	}
+	return p, err
 }
 
 // IsNamedBy reports whether f is the proposal's own fence.

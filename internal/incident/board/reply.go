@@ -34,8 +34,9 @@ type Reply struct {
 	State State `json:"state"`
 	// Proposal is the digest of the one that State is about, or zero.
 	Proposal trust.Hash `json:"proposal,omitzero"`
-	// Why goes with Declined and Wrong.
-	Why string `json:"why,omitempty"`
+	// Why goes with Declined and Wrong. So does Record, a digest, if they are about a record.
+	Why    string     `json:"why,omitempty"`
+	Record trust.Hash `json:"record,omitzero"`
 	// Done of Total entries have been fetched or checked, and that will take SecondsLeft more, if known.
 	Done        uint64 `json:"done,omitempty"`
 	Total       uint64 `json:"total,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -79,7 +80,7 @@ func (s *Status) names(is func(Trustee) bool) (names []string) {
 func (b *Board) Status(call *Call, now time.Time) *Status {
 	e := b.Chain.Current()
 	s := &Status{Stage: None, Epoch: e.Number, Quorum: e.Config.TrusteeQuorum}
-	var proposal trust.Hash
+	var proposal, record trust.Hash
 	var onFence, onRecord []trust.Trustee
 	switch {
 	case call != nil:
@@ -89,13 +90,13 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 			s.Stage = Fenced
 		}
 		if call.Record != nil {
-			s.Stage = Drafted
+			s.Stage, record = Drafted, call.Record.Digest()
 			if onRecord = e.Config.Signers(b.Signed(call.Record)); len(onRecord) >= s.Quorum {
 				s.Stage = Opening
 			}
 		}
 	case e.Number > 1:
-		s.Stage, s.Kind, s.Reason = Complete, e.Record.Kind, ReasonOf(e.Record.Fence)
+		s.Stage, s.Kind, s.Reason = Complete, e.Record.Kind, ceremony.ReasonOf(e.Record.Fence)
 		onFence, onRecord = e.Config.Signers(e.Record.Fence), e.Config.Signers(e.Record)
 	}
 	if i := slices.IndexFunc(b.Calls, func(c PostedCall) bool { return c.Call == call }); i >= 0 {
@@ -110,7 +111,7 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 		if reply, ok := b.Replies[t.Key]; ok {
 			// If no recent checkpoint is known, the registry has stopped, and nobody can lag behind it.
 			lags := now.Sub(newest) < FreshFor && newest.Sub(checked[t.Key]) > FreshFor
-			line.State, line.Detail = reply.standing(proposal, lags, now)
+			line.State, line.Detail = reply.standing(proposal, record, lags, now)
 			line.Ready = line.State == Ready
 		}
 		s.Trustees = append(s.Trustees, line)
@@ -135,16 +136,18 @@ func (b *Board) checkedUpTo() (times map[sig.PublicKey]time.Time, newest time.Ti
 	return times, newest
 }
 
-// standing is what a reply counts for under a proposal, which may be zero.
-func (r PostedReply) standing(proposal trust.Hash, lags bool, now time.Time) (_ State, detail string) {
+// standing is what a reply counts for under a proposal and its record, which may be zero.
+func (r PostedReply) standing(proposal, record trust.Hash, lags bool, now time.Time) (_ State, detail string) {
 	isVerdict := r.State == Declined || r.State == Wrong // a program may exit after one, and it still holds
 	switch {
-	case isVerdict && r.Proposal == proposal:
+	case isVerdict && r.Proposal == proposal && (r.Record.IsZero() || r.Record == record):
 		return r.State, fmt.Sprintf("%.300q", r.Why)
 	case now.Sub(r.Sent).Abs() > FreshFor:
 		return Stale, "last heard at " + r.Sent.UTC().Format(time.RFC3339)
 	case r.Proposal != proposal && !r.Proposal.IsZero():
 		return Waiting, "on another proposal"
+	case isVerdict:
+		return Waiting, fmt.Sprintf("%s, of something else: %.300q", r.State, r.Why)
 	case r.State == Ready && (proposal.IsZero() || r.Proposal.IsZero()):
 		return Waiting, ""
 	case r.State == Ready && lags:

@@ -1,11 +1,33 @@
 package ceremony
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/trust"
 )
+
+// A fence's reason may end by naming a proposal, with namedBytes of its digest. Every answer of a fenced registry quotes that.
+const (
+	proposalMark = " (proposal "
+	namedBytes   = 16
+)
+
+// ReasonNaming returns the reason for the fence of a proposal.
+func ReasonNaming(reason string, proposal trust.Hash) string {
+	return fmt.Sprintf("%s%s%x)", reason, proposalMark, proposal[:namedBytes])
+}
+
+// ReasonOf returns the reason that people gave for a fence, without the name of any proposal.
+func ReasonOf(f *trust.Fence) string {
+	at := len(f.Reason) - len(proposalMark+")") - 2*namedBytes
+	if at >= 0 && strings.HasPrefix(f.Reason[at:], proposalMark) && strings.HasSuffix(f.Reason, ")") {
+		return f.Reason[:at]
+	}
+	return f.Reason
+}
 
 // WithReason returns a drafted order to fence e, with the reason that the operator gives now, if any.
 // Once a trustee is known to have signed the order it stays, since a fence must not wait on its wording.

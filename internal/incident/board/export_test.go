@@ -1,0 +1,3 @@
+package board
+
+var Seal, Unseal = seal, unseal
