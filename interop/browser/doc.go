@@ -1,0 +1,10 @@
+// Package browser does each job of the members' page in Chromium, against a cluster of real processes.
+//
+// The tests find controls by the names that a screen reader would say, and work them with the keyboard.
+// They wait for what the page shows, never for a time. Any error in the browser's console fails them,
+// and so does a breach of the content policy.
+//
+// To look at every screen, at a desk and on a phone, in both schemes:
+//
+//	make lint-page && go test -C interop ./browser -screenshots DIR
+package browser
