@@ -22,10 +22,7 @@ import (
 func (o *outlook) holder(ctx context.Context, i int, id entry.HolderID) (*state.Holder, *trial, error) {
 	holder, err := o.client.Holder(ctx, id.String())
 	if op, enrols := o.bundle[o.byHolder[id][0]].Op.(*entry.Enrol); enrols && errors.Is(err, errNoHolder) {
-		holder = &state.Holder{ID: id, Handle: op.Fields.Map()[entry.FieldHandle], ManageThreshold: int(op.Setup.ManageThreshold), LastResort: op.LastResort}
-		for _, c := range op.Setup.Contacts {
-			holder.Contacts = append(holder.Contacts, state.Contact{Key: c.Key, Roles: c.Roles, Details: rules.DocumentRef{Hash: c.Details}})
-		}
+		holder = enrolled(id, op)
 	} else if errors.Is(err, errNoHolder) { // it has nothing to lose, and the leader refuses this one change
 		holder = &state.Holder{ID: id}
 	} else if err != nil {
@@ -44,6 +41,15 @@ func (o *outlook) holder(ctx context.Context, i int, id entry.HolderID) (*state.
 		t.apply(earlier, op)
 	}
 	return holder, t, nil
+}
+
+// enrolled returns the holder that op would make, as far as its keys go.
+func enrolled(id entry.HolderID, op *entry.Enrol) *state.Holder {
+	holder := &state.Holder{ID: id, Handle: op.Fields.Map()[entry.FieldHandle], ManageThreshold: int(op.Setup.ManageThreshold), LastResort: op.LastResort}
+	for _, c := range op.Setup.Contacts {
+		holder.Contacts = append(holder.Contacts, state.Contact{Key: c.Key, Roles: c.Roles, Details: rules.DocumentRef{Hash: c.Details}})
+	}
+	return holder
 }
 
 // managers returns the keys with the manage role, and how many of them must sign.

@@ -38,6 +38,10 @@ type Review struct {
 	// Warnings are reasons why the change would be refused as it stands, or may be
 	// a slip. Only the leader's list of the former is complete.
 	Warnings []string `json:"warnings"`
+	// Losses and Cautions sort those Warnings that are not about missing signatures: what would be destroyed, and the rest.
+	Losses, Cautions []string `json:"-"`
+	// Awaited says who must still sign. Only a review that asks the registry has them all.
+	Awaited []string `json:"-"`
 }
 
 // A Party is a holder that a change acts for.
@@ -190,6 +194,10 @@ func (r *Review) AddLoss(loss Loss) {
 		r.Assignments.Count, r.Assignments.Proven = &loss.Assignments, true
 	}
 	r.Warnings = append(r.Warnings, loss.Warnings()...)
+	r.Losses = append(r.Losses, loss.Warnings()...)
+	if loss.Lockout != "" {
+		r.await("the managers who stay, to show that their keys work")
+	}
 }
 
 // AddNotedLoss is AddLoss for a signer who cannot ask the registry, and has only the drafter's word.
@@ -225,14 +233,17 @@ func (c *Client) reviewParties(ctx context.Context, change *Change) (*Review, er
 		r.warn("an order needs %d trustees, and %d have signed", epoch.Config.TrusteeQuorum, trustees)
 	}
 	transfer, isTransfer := change.Op.(*entry.Transfer)
-	if r.labelContacts(pool) == 0 && !order {
+	approvals, approvalsNeeded := r.labelContacts(pool), 0
+	if approvals == 0 && !order {
 		if needed, err := c.needsRegistrar(ctx, change.Op); err != nil {
 			return nil, err
 		} else if needed {
-			r.warn("the registrar has not signed")
+			r.Warnings, approvalsNeeded = append(r.Warnings, "the registrar has not signed"), 1
 		}
 	}
-	if change.Op.Code() == entry.CodeEnrol {
+	if enrol, ok := change.Op.(*entry.Enrol); ok {
+		r.awaitParty(enrolled(r.ID, enrol), enrol)
+		r.awaitRegistrar(approvalsNeeded - approvals)
 		return r, nil
 	}
 	for i := range r.Parties {
@@ -245,9 +256,16 @@ func (c *Client) reviewParties(ctx context.Context, change *Change) (*Review, er
 			r.Country = party.Fields["country"]
 		}
 		if signed := r.labelContacts(party); isTransfer && signed < party.TransferThreshold && (!order || !party.LastResort) {
-			r.warn("%q needs %d signature(s) for a transfer, and has %d", party.Handle, party.TransferThreshold, signed)
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%q needs %d signature(s) for a transfer, and has %d", party.Handle, party.TransferThreshold, signed))
+		}
+		if !order && (isTransfer || party.Custodial && change.Op.Code().AddsContact()) {
+			approvalsNeeded = pool.TransferThreshold
+		}
+		if isRegistrar := isTransfer && party.ID == entry.Pool; !isRegistrar && (!order || !party.LastResort) {
+			r.awaitParty(party, change.Op)
 		}
 	}
+	r.awaitRegistrar(approvalsNeeded - approvals)
 	if isTransfer {
 		id, err := c.HolderOf(ctx, transfer.Range)
 		if err != nil && !errors.Is(err, errNoOneHolder) {
@@ -261,7 +279,8 @@ func (c *Client) reviewParties(ctx context.Context, change *Change) (*Review, er
 }
 
 func (r *Review) warn(format string, args ...any) {
-	r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...))
+	warning := fmt.Sprintf(format, args...)
+	r.Warnings, r.Cautions = append(r.Warnings, warning), append(r.Cautions, warning)
 }
 
 // label notes who key is, and returns 1 if it has signed.

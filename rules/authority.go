@@ -81,8 +81,8 @@ func (u upper) Held(id entry.HolderID, r number.Range, dst []number.Range) []num
 	return dst
 }
 
-// roleFor returns the role in which a party's contacts sign op, and whether one of them is enough.
-func roleFor(op entry.Op) (role entry.Roles, alone bool) {
+// RoleFor returns the role in which a party's contacts sign op, and whether one of them is enough.
+func RoleFor(op entry.Op) (role entry.Roles, alone bool) {
 	switch op.(type) {
 	case *entry.RecordOp, *entry.SetFields, *entry.AddEvidence:
 		return entry.RoleEdit, true
@@ -137,7 +137,7 @@ func (o *Outcome) authorize(up authority, a *Act, id entry.HolderID, op entry.Op
 		o.Order = true
 		return true
 	}
-	role, alone := roleFor(op)
+	role, alone := RoleFor(op)
 	have := 0
 	for _, key := range a.Signers {
 		if up.Roles(id, key)&role != 0 || countsInRange(up, id, key, op) {

@@ -63,7 +63,12 @@ func ParseKeyFile(text []byte) (*PrivateKey, error) {
 // It never replaces a file, because a lost key cannot be made again; the error
 // then matches fs.ErrExist.
 func WriteKeyFile(path string, key *PrivateKey) error {
-	return WriteKeyText(path, fmt.Appendf(nil, keyFileFormat, key.Public(), key.Seed()))
+	return WriteKeyText(path, MarshalKeyFile(key))
+}
+
+// MarshalKeyFile returns the text that WriteKeyFile saves.
+func MarshalKeyFile(key *PrivateKey) []byte {
+	return fmt.Appendf(nil, keyFileFormat, key.Public(), key.Seed())
 }
 
 // WriteKeyText is WriteKeyFile for a key in another format.

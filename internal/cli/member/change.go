@@ -18,9 +18,9 @@ import (
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/registry/precheck"
+	"meridian.example/cadastre/internal/registry/sending"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/state"
 )
 
 func changeGroup() *cobra.Command {
@@ -147,12 +147,8 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			if err != nil {
 				return err
 			}
-			sent, err := c.Pending().Sent()
-			if err != nil {
+			if err := sending.MarkSent(c, d.Bundle); err != nil {
 				return err
-			}
-			for _, change := range d.Bundle {
-				change.InDoubt = change.InDoubt || sent[change.ID()]
 			}
 			if err := checkToSubmit(cmd, &flags.Signer, c, d.Bundle); err != nil {
 				return err
@@ -161,18 +157,12 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			if err := d.signWith(&flags.Signer); err != nil {
 				return err
 			}
-			for _, change := range d.Bundle {
-				if change.Op.Code() == entry.CodeTransfer {
-					change.Keeps = change.Keeps && !keep
-				} else if replace {
-					change.LetReplace()
-				}
-			}
+			sending.Allow(d.Bundle, keep, replace)
 			if d.isBundle {
 				return submitBundle(cmd, c, d.Bundle, given, args[0], flags.receipt, drop)
 			}
 			change := d.Bundle[0]
-			s := sending{cmd: cmd, client: c, change: change, request: change.ID(), file: args[0], receipt: flags.receipt}
+			s := submission{cmd: cmd, client: c, change: change, request: change.ID(), file: args[0], receipt: flags.receipt}
 			return s.run(precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, d.Bundle, drop)[0])
 		},
 	}
@@ -210,25 +200,17 @@ Whichever reaches the log first wins, so look the numbers up afterwards.`,
 		change := file.Bundle[0]
 		id := change.ID()
 		d.given(id[:])
-		transfer, ok := change.Op.(*entry.Transfer)
-		if !ok {
-			d.fail(fmt.Errorf("only a transfer can be withdrawn, and %s is of kind %s", d.args[0], change.Op.Code()))
-			return nil
-		}
-		if d.ready() {
-			d.fail(precheck.NotSaved(d.ctx, d.client, change, transfer))
-		}
-		if d.err != nil {
+		if !d.CanWithdraw(change, d.args[0]) {
 			return nil
 		}
 		var party entry.HolderID
 		if holder == "" {
-			party = d.signingParty(change.Parties())
+			party = d.SigningParty(change.Parties(), errors.New("no --key has the transfer role for either party; for an order or a draft, name the party with --holder"))
 		} else {
-			party = d.holder(holder)
+			party = d.Holder(holder)
 		}
-		if d.err == nil && !slices.Contains(change.Parties(), party) { // the log would take it, and it would stop nothing
-			d.fail(fmt.Errorf("%s is neither the seller nor the buyer in %s; name one of them with --holder", holder, d.args[0]))
+		if d.Err == nil && !slices.Contains(change.Parties(), party) { // the log would take it, and it would stop nothing
+			d.Fail(fmt.Errorf("%s is neither the seller nor the buyer in %s; name one of them with --holder", holder, d.args[0]))
 		}
 		d.warnOfOrder(change, party)
 		return &entry.Withdraw{Holder: party, Transfer: change.ID()}
@@ -240,20 +222,4 @@ Whichever reaches the log first wins, so look the numbers up afterwards.`,
 		return flags.run(cmd, args, build)
 	}
 	return cmd
-}
-
-// signingParty returns the party that one of the keys can transfer for.
-func (d *drafting) signingParty(parties []entry.HolderID) entry.HolderID {
-	signs := func(c state.Contact) bool {
-		return c.Roles&entry.RoleTransfer != 0 && slices.ContainsFunc(d.keys, func(k *sig.PrivateKey) bool { return k.Public() == c.Key })
-	}
-	for _, id := range parties {
-		party, err := d.client.Holder(d.ctx, id.String())
-		d.fail(err)
-		if err == nil && slices.ContainsFunc(party.Contacts, signs) {
-			return id
-		}
-	}
-	d.fail(errors.New("no --key has the transfer role for either party; for an order or a draft, name the party with --holder"))
-	return entry.HolderID{}
 }

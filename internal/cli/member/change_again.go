@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/bounded"
 	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -47,36 +48,36 @@ ended it. The new change has no evidence or contact details. A transfer keeps th
 
 func (f *againFlags) draft(d *drafting) entry.Op {
 	n, repeat, err := readRepeat(d)
-	if d.failToRead(err); !d.ready() {
+	if d.failToRead(err); !d.Ready() {
 		return nil
 	}
 	if !f.replace {
-		if d.fail(d.checkLaterChanges(repeat)); d.err != nil {
+		if d.Fail(d.checkLaterChanges(repeat)); d.Err != nil {
 			return nil
 		}
 	}
 	if set := repeat.Set; set != nil {
-		if d.drafted, d.err = d.client.DraftSetAt(d.head, n.Holder, set.Action, set.Name, set.Members); d.err != nil {
+		if d.Drafted, d.Err = d.Client.DraftSetAt(d.Head, n.Holder, set.Action, set.Name, set.Members); d.Err != nil {
 			return nil
 		}
-		return d.drafted.Op
+		return d.Drafted.Op
 	}
 	switch op := f.choose(d, repeat.Ops).(type) {
 	case *entry.Transfer:
 		// The assignments may be others than the original's signers saw, so they choose anew.
-		op.KeepAssignments, d.keeps = !f.drop, !f.keep && !f.drop
-		op.Expires = uint64(time.Now().AddDate(0, 0, defaultDays).Unix())
-		d.drafted = d.client.DraftAt(d.head, op)
-		d.drafted.Stamp.Seq = cmp.Or(repeat.Clock, d.drafted.Stamp.Seq)
+		op.KeepAssignments, d.Keeps = !f.drop, !f.keep && !f.drop
+		op.Expires = uint64(time.Now().AddDate(0, 0, drafter.DefaultDays).Unix())
+		d.Drafted = d.Client.DraftAt(d.Head, op)
+		d.Drafted.Stamp.Seq = cmp.Or(repeat.Clock, d.Drafted.Stamp.Seq)
 		return op
 	case *entry.RecordOp:
 		// Routes and edits are logged as merges, which are meant for a record that exists.
 		_, isEdit := op.Fields.Map()[rules.FieldOnlyAnEdit]
-		d.replaces = f.replace || op.IsMerge() && (isEdit || op.Name.Kind == entry.KindHolding)
-		d.keeps = op.Action == entry.CodeCreateRecord && !d.replaces
+		d.Replaces = f.replace || op.IsMerge() && (isEdit || op.Name.Kind == entry.KindHolding)
+		d.Keeps = op.Action == entry.CodeCreateRecord && !d.Replaces
 		return op
 	default:
-		d.keeps, d.replaces = !f.replace, f.replace
+		d.Keeps, d.Replaces = !f.replace, f.replace
 		return op
 	}
 }
@@ -84,7 +85,7 @@ func (f *againFlags) draft(d *drafting) entry.Op {
 // checkLaterChanges refuses to repeat a change that a standing one has since written over, or ended.
 func (d *drafting) checkLaterChanges(repeat *notice.Repeat) error {
 	original := repeat.Original
-	later, err := d.client.LaterWrite(d.ctx, &client.Change{Change: original.Change}, original.Index, func(item history.Item) bool { return !repeat.Follows(item) })
+	later, err := d.Client.LaterWrite(d.Ctx, &client.Change{Change: original.Change}, original.Index, func(item history.Item) bool { return !repeat.Follows(item) })
 	if later == nil {
 		return err
 	}
@@ -100,7 +101,7 @@ func readRepeat(d *drafting) (*notice.Notice, *notice.Repeat, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	n, err := notice.Verify(d.client.Chain(), file)
+	n, err := notice.Verify(d.Client.Chain(), file)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", d.args[0], err)
 	}
@@ -120,14 +121,14 @@ func (f *againFlags) choose(d *drafting, ops []entry.Op) entry.Op {
 		}
 	}
 	if len(parts) == 0 {
-		d.fail(errors.New("--part: that change has no numbers"))
+		d.Fail(errors.New("--part: that change has no numbers"))
 		return nil
 	}
 	if f.part != "" {
-		if at := slices.Index(parts, d.numbers(f.part)); at >= 0 {
+		if at := slices.Index(parts, d.Numbers(f.part)); at >= 0 {
 			return ops[at]
 		}
 	}
-	d.fail(fmt.Errorf("entry %s was undone at %v: give one of those with --part", d.args[1], parts))
+	d.Fail(fmt.Errorf("entry %s was undone at %v: give one of those with --part", d.args[1], parts))
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
@@ -18,16 +17,13 @@ import (
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/registry/precheck"
+	"meridian.example/cadastre/internal/registry/drafter"
+	"meridian.example/cadastre/internal/registry/sending"
 	"meridian.example/cadastre/receipt"
 )
 
-const (
-	// maxDraftFile allows for base64.
-	maxDraftFile = client.MaxBundleBytes / 2 * 3
-	// lookupsAtOnce is how many of a bundle's changes are checked against the registry together.
-	lookupsAtOnce = 16
-)
+// maxDraftFile allows for base64.
+const maxDraftFile = client.MaxBundleBytes / 2 * 3
 
 // A draftFile holds one change, or a bundle.
 type draftFile struct {
@@ -36,16 +32,8 @@ type draftFile struct {
 }
 
 func parseDraft(file []byte) (d draftFile, err error) {
-	if d.isBundle = client.IsBundle(file); d.isBundle {
-		d.Bundle, err = client.ParseBundle(file)
-		d.isBundle = !d.IsOneList()
-		return d, err
-	}
-	if len(file) > api.MaxRequest {
-		return d, fmt.Errorf("it is no bundle, and is larger than the limit of %d MiB for one change", api.MaxRequest>>20)
-	}
-	change, err := client.ParseChange(file)
-	return draftFile{Bundle: client.Bundle{change}}, err
+	d.Bundle, d.isBundle, err = drafter.ParseFile(file)
+	return d, err
 }
 
 // readDraft reads a file, and adds the signatures on further copies.
@@ -103,41 +91,13 @@ func changeBundleCommand() *cobra.Command {
 	return cmd
 }
 
-// eachAtOnce calls do for every change, several at a time, until one fails.
-func eachAtOnce(cmd *cobra.Command, b client.Bundle, do func(int, *client.Change) error) error {
-	group, failed := errgroup.WithContext(cmd.Context())
-	group.SetLimit(lookupsAtOnce)
-	for i, change := range b {
-		if failed.Err() == nil {
-			group.Go(func() error { return do(i, change) })
-		}
-	}
-	return errors.Join(group.Wait(), cmd.Context().Err())
-}
-
-// submitBundle begins only if every change is still wanted. Once the bundle may have been sent, it holds back just those that are not,
-// so that the rest are settled. The file and the memory both note what may have been saved, so that no later run reports that as refused.
+// submitBundle sends what is still wanted. The file and the memory both note what may have been saved, so that no later run reports that as refused.
 // Given is b before the submitter's keys signed it.
 func submitBundle(cmd *cobra.Command, c *client.Client, b, given client.Bundle, file, receipts string, drop bool) error {
-	sentBefore := slices.ContainsFunc(b, func(change *client.Change) bool { return change.InDoubt })
-	results := make([]client.Result, len(b))
-	objections := precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, b, drop)
-	err := eachAtOnce(cmd, b, func(i int, change *client.Change) error {
-		objection := precheck.UnlessDecided(cmd.Context(), c, change, objections[i])
-		_, offline := errors.AsType[*client.UnavailableError](objection)
-		switch {
-		case objection == nil:
-		case !sentBefore:
-			return fmt.Errorf("nothing was sent, because of change %d, %s: %w", i+1, change.Op, objection)
-		case offline:
-			return writeError{&client.UnknownError{Cause: objection, Change: change}}
-		case change.InDoubt:
-			results[i].Err = &client.UnknownError{Cause: objection, Change: change}
-		default:
-			results[i].Err = &client.RefusedError{Reason: objection.Error()}
-		}
-		return nil
-	})
+	results, err := sending.Sift(cmd.Context(), cmd.ErrOrStderr(), c, b, drop)
+	if client.OutcomeOf(err) == api.Unknown {
+		return writeError{err}
+	}
 	if err == nil && receipts != "" {
 		err = os.MkdirAll(receipts, 0o755)
 	}
@@ -147,23 +107,10 @@ func submitBundle(cmd *cobra.Command, c *client.Client, b, given client.Bundle, 
 	if err != nil {
 		return err
 	}
-	var sent []*client.Change
-	var ids []entry.ID
-	var places []int
-	for i, change := range b {
-		if results[i].Err == nil {
-			sent, ids, places = append(sent, change), append(ids, change.ID()), append(places, i)
-		}
-	}
-	precheck.PutApprovalsLast(cmd.Context(), c, sent)
-	if err := c.Pending().KeepIDs(ids); err != nil {
-		return err
-	}
 	output.SurviveClosedOutput()
-	byOutcome := map[api.Outcome][]*client.Change{}
-	for n, result := range c.SubmitPatiently(cmd.Context(), sent) {
-		outcome := client.OutcomeOf(result.Err)
-		results[places[n]], byOutcome[outcome] = result, append(byOutcome[outcome], sent[n])
+	byOutcome, err := sending.Sifted(cmd.Context(), c, b, results)
+	if err != nil {
+		return err
 	}
 	unkept := errors.Join(noteDoubts(b, given, file, results), saveBundleReceipts(receipts, results))
 	err = reportBundle(cmd, b, results, unkept)
@@ -243,7 +190,7 @@ func reportBundle(cmd *cobra.Command, b client.Bundle, results []client.Result, 
 			continue
 		}
 		outcomes[i].Error = r.Err.Error()
-		worst = worse(worst, r.Err)
+		worst = sending.Worse(worst, r.Err)
 	}
 	unkept = errors.Join(unkept, output.Print(cmd, map[string]any{"saved": saved, "changes": outcomes}, func(w io.Writer) {
 		for i, o := range outcomes {

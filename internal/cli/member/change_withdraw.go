@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/precheck"
+	"meridian.example/cadastre/internal/registry/sending"
 	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/sig"
 )
@@ -17,18 +18,14 @@ import (
 // warnOfOrder says if the transfer is an order for a party, and the keys at hand cannot withdraw one.
 // Their withdrawal is still of use: it stops any copy that lacks the trustees' signatures.
 func (d *drafting) warnOfOrder(transfer *client.Change, party entry.HolderID) (warned bool) {
-	var keys []sig.PublicKey
-	for _, key := range d.keys {
-		keys = append(keys, key.Public())
-	}
-	epoch := d.client.Chain().Current()
+	epoch := d.Client.Chain().Current()
 	effect := epoch.Record.Effect()
 	stands := effect.IsRanked() && transfer.Context == epoch.Context && signers.Quorum(epoch, signers.Of(transfer.Change))
-	if d.err != nil || !stands || signers.Quorum(epoch, keys) {
+	if d.Err != nil || !stands || signers.Quorum(epoch, d.Signers) {
 		return false
 	}
-	holder, err := d.client.Holder(d.ctx, party.String())
-	d.fail(err)
+	holder, err := d.Client.Holder(d.Ctx, party.String())
+	d.Fail(err)
 	if err != nil || !holder.LastResort {
 		return false
 	}
@@ -49,9 +46,9 @@ func (f *draftFlags) withdrawMany(cmd *cobra.Command, b client.Bundle, holder st
 	if err != nil {
 		return err
 	}
-	party := d.holder(holder)
-	if d.err != nil {
-		return d.err
+	party := d.Holder(holder)
+	if d.Err != nil {
+		return d.Err
 	}
 	transfers := slices.DeleteFunc(slices.Clone(b), func(change *client.Change) bool {
 		return change.Op.Code() != entry.CodeTransfer || !slices.Contains(change.Parties(), party)
@@ -60,8 +57,8 @@ func (f *draftFlags) withdrawMany(cmd *cobra.Command, b client.Bundle, holder st
 		return fmt.Errorf("%s is party to no transfer in the bundle", holder)
 	}
 	objections := make([]error, len(transfers))
-	err = eachAtOnce(cmd, transfers, func(i int, change *client.Change) error {
-		objections[i] = precheck.NotSaved(d.ctx, d.client, change, change.Op.(*entry.Transfer))
+	err = sending.EachAtOnce(d.Ctx, transfers, func(i int, change *client.Change) error {
+		objections[i] = precheck.NotSaved(d.Ctx, d.Client, change, change.Op.(*entry.Transfer))
 		return nil
 	})
 	if err != nil {
@@ -73,7 +70,7 @@ func (f *draftFlags) withdrawMany(cmd *cobra.Command, b client.Bundle, holder st
 			fmt.Fprintf(d.stderr, "Warning: %s: %v\n", change.Op, objections[i])
 		}
 		if !errors.Is(objections[i], precheck.ErrTooLate) { // a doubt about one must not leave the others standing
-			withdrawals.Bundle = append(withdrawals.Bundle, d.client.DraftAt(d.head, &entry.Withdraw{Holder: party, Transfer: change.ID()}))
+			withdrawals.Bundle = append(withdrawals.Bundle, d.Client.DraftAt(d.Head, &entry.Withdraw{Holder: party, Transfer: change.ID()}))
 			warned = warned || d.warnOfOrder(change, party)
 		}
 	}

@@ -1,5 +1,5 @@
 // Package member has the commands that sign changes for a holder, the registrar or the custodian, and
-// that watch and dispute what is logged. A change is made in draft.go, and sent in submit.go.
+// that watch and dispute what is logged. They read flags and files, and print: packages drafter and sending do the rest.
 package member
 
 import (

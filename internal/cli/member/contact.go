@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/command"
-	"meridian.example/cadastre/rules"
 )
 
 func contactGroup() *cobra.Command {
@@ -27,22 +26,11 @@ func contactAddCommand() *cobra.Command {
 	// --replace is off because a repeated add would silently take roles and details away.
 	cmd.Flags().BoolVar(&replace, "replace", false, "if the key is a contact already, it loses any roles, range and details not given here; with --range its details stay")
 	return changeCommand(cmd, func(d *drafting) entry.Op {
-		contact := entry.Contact{Key: d.publicKey(d.args[1]), Roles: d.roles(roles), Details: d.document(details)}
-		d.keeps, d.replaces = !replace, replace
-		op := &entry.AddContact{Holder: d.holder(d.args[0]), Contact: contact}
-		if cmd.Flags().Changed("range") { // even if it is empty, as a script's unset variable is
-			op.Range = d.numbers(limit)
-			if contact.Roles != entry.RoleEdit {
-				d.fail(fmt.Errorf("a key with a range has only the edit role, and --roles gives %s: leave out --roles or --range", contact.Roles))
-			}
+		contact := entry.Contact{Key: d.publicKey(d.args[1]), Roles: d.Roles(roles), Details: d.document(details)}
+		if !cmd.Flags().Changed("range") { // an empty one counts, as from a script's unset variable
+			return d.AddContact(d.args[0], contact, nil, replace)
 		}
-		if !d.ready() {
-			return nil
-		}
-		// The key may be a contact that a forgery has hidden, whose other roles a recovery should bring back.
-		op.Put = !replace && contact.Roles != 0 && d.head.Rules() >= rules.PutVersion
-		d.fail(rules.CheckKnown(d.head.Rules(), op))
-		return op
+		return d.AddContact(d.args[0], contact, &limit, replace)
 	})
 }
 
@@ -50,8 +38,6 @@ func contactRemoveCommand() *cobra.Command {
 	return changeCommand(&cobra.Command{
 		Use: "remove HOLDER KEY", Short: "Remove a contact", Args: cobra.ExactArgs(2),
 	}, func(d *drafting) entry.Op {
-		// The rules accept the removal of a stranger, so a mistyped key would
-		// look like success and leave the real one in place.
 		holder, contact := d.contact(d.args[0], d.args[1])
 		if details := contact.Details; !details.Hash.IsZero() {
 			// Removing a stolen key must not wait for this, so it is no refusal.
@@ -70,7 +56,7 @@ func contactReplaceCommand() *cobra.Command {
 			"A quorum of trustees signs. The holder's thresholds stay as they are.",
 		Args: cobra.MinimumNArgs(2),
 	}, func(d *drafting) entry.Op {
-		holder := d.holder(d.args[0])
+		holder := d.Holder(d.args[0])
 		op := &entry.BindKeys{Bindings: []entry.Binding{{Holder: holder}}}
 		for _, key := range d.args[1:] {
 			op.Bindings = append(op.Bindings, entry.Binding{Holder: holder, Key: d.publicKey(key)})
@@ -83,11 +69,7 @@ func contactRoleCommand(verb, short string) *cobra.Command {
 	return changeCommand(&cobra.Command{
 		Use: verb + " HOLDER KEY edit|transfer|manage", Short: short, Args: cobra.ExactArgs(3),
 	}, func(d *drafting) entry.Op {
-		holder, contact := d.contact(d.args[0], d.args[1])
-		if verb == "grant" && !contact.Range.IsZero() {
-			d.fail(fmt.Errorf("contact %s is limited to %s, so it takes no grant: say all that it may do with \"contact add --replace\", with or without --range", contact.Key, contact.Range))
-		}
-		return &entry.SetRole{Holder: holder, Key: contact.Key, Role: d.roles(d.args[2]), Grant: verb == "grant"}
+		return d.SetRole(d.args[0], d.publicKey(d.args[1]), d.args[2], verb == "grant")
 	})
 }
 
@@ -113,7 +95,7 @@ func contactEraseCommand() *cobra.Command {
 	}, func(d *drafting) entry.Op {
 		holder, contact := d.contact(d.args[0], d.args[1])
 		if contact.Details.Hash.IsZero() {
-			d.fail(fmt.Errorf("contact %s has no personal data on file", contact.Key))
+			d.Fail(fmt.Errorf("contact %s has no personal data on file", contact.Key))
 			return nil
 		}
 		return &entry.Erase{Holder: holder, Index: contact.Details.Index, Document: contact.Details.Hash}

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/registry/custody"
 	"meridian.example/cadastre/internal/registry/precheck"
+	"meridian.example/cadastre/internal/registry/sending"
 	"meridian.example/cadastre/sig"
 )
 
@@ -105,7 +105,10 @@ If the key is the holder's already, leave out --out: it finishes the claim alone
 			if err != nil {
 				return err
 			}
-			changes, err := d.claim()
+			changes, err := d.Claim(args[0])
+			if err == nil {
+				err = d.keys[0].Use(changes.Sign)
+			}
 			if err != nil {
 				return err
 			}
@@ -113,14 +116,14 @@ If the key is the holder's already, leave out --out: it finishes the claim alone
 				return err
 			}
 			if flags.out == "" {
-				return submitInTurn(cmd, d.client, changes)
+				return submitInTurn(cmd, d.Client, changes)
 			}
 			if changes[0].Op.Code() != entry.CodeAddContact {
 				return errors.New("the key is the holder's already, so nobody else needs to sign: leave out --out")
 			}
 			file, err := custody.NewFile(changes)
 			if err == nil {
-				_, err = file.LookUp(d.ctx, d.client)
+				_, err = file.LookUp(d.Ctx, d.Client)
 			}
 			if err != nil {
 				return err
@@ -132,27 +135,6 @@ If the key is the holder's already, leave out --out: it finishes the claim alone
 	cmd.Flags().StringVar(&flags.out, "out", "", "write the claim to this `file` for the registry to approve")
 	command.Require(cmd, "key")
 	return cmd
-}
-
-// claim returns what is left of the first key's claim, signed by that key.
-func (d *drafting) claim() (changes client.Bundle, err error) {
-	if !d.ready() {
-		return nil, d.err
-	}
-	holder, err := d.client.Holder(d.ctx, d.args[0])
-	if err != nil {
-		return nil, err
-	}
-	pool, err := d.client.Holder(d.ctx, entry.Pool.String())
-	if err != nil {
-		return nil, err
-	}
-	ops, err := custody.Claim(holder, pool, d.keys[0].Public())
-	for i := 0; i < len(ops) && err == nil; i++ {
-		changes = append(changes, d.client.DraftAt(d.head, ops[i]))
-		err = d.keys[0].Use(changes[i].Sign)
-	}
-	return changes, err
 }
 
 func custodianSignCommand() *cobra.Command {
@@ -265,52 +247,15 @@ func passOnCustody(cmd *cobra.Command, flags *flagset.Client, file *custody.File
 	})
 }
 
-// sendInTurn sends the other changes only once the first is saved, since they rely on it.
-func sendInTurn(ctx context.Context, c *client.Client, changes client.Bundle) []client.Result {
-	if len(changes) == 0 {
-		return nil
-	}
-	results := c.SubmitMany(ctx, changes[:1])
-	if results[0].Err != nil {
-		return results
-	}
-	return append(results, c.SubmitPatiently(ctx, changes[1:])...)
-}
-
-// noteRequests marks the changes that may be on their way already, and notes that all are about to be sent.
-// It goes by IDs that leave out the stamp, since "holder claim" and "custodian bind" draft afresh when they are run again.
-func noteRequests(c *client.Client, changes client.Bundle) (requests []entry.ID, _ error) {
-	sent, err := c.Pending().Sent()
-	if err != nil {
-		return nil, err
-	}
-	var ids []entry.ID
-	for _, change := range changes {
-		request := (&entry.Change{Context: change.Context, Op: change.Op}).ID()
-		change.InDoubt = change.InDoubt || sent[request] || sent[change.ID()]
-		requests, ids = append(requests, request), append(ids, request, change.ID())
-	}
-	return requests, c.Pending().KeepIDs(ids)
-}
-
-// submitInTurn is sendInTurn, and tells the outcome.
+// submitInTurn sends a claim or an appointment, and tells the outcome.
 func submitInTurn(cmd *cobra.Command, c *client.Client, changes client.Bundle) error {
-	requests, err := noteRequests(c, changes)
-	if err != nil {
+	if err := sending.NoteTurns(c, changes); err != nil {
 		return err
 	}
 	output.SurviveClosedOutput()
-	results := sendInTurn(cmd.Context(), c, changes)
-	err = reportInTurn(cmd, results, len(changes))
-	settled := map[entry.ID]bool{}
-	for i, change := range changes {
-		known := !change.InDoubt
-		if i < len(results) {
-			known = client.OutcomeOf(results[i].Err) != api.Unknown
-		}
-		settled[requests[i]], settled[change.ID()] = known, known
-	}
-	warnIfStillNoted(cmd, c.Pending().ForgetIDs(settled))
+	results := sending.InTurn(cmd.Context(), c, changes)
+	err := reportInTurn(cmd, results, len(changes))
+	warnIfStillNoted(cmd, sending.SettleTurns(c, changes, results))
 	return err
 }
 

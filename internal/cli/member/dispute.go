@@ -1,16 +1,12 @@
 package member
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/outfile"
 	"meridian.example/cadastre/internal/cli/command"
@@ -18,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/dispute"
+	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -124,46 +121,20 @@ func offlineHolder(name string) (entry.HolderID, error) {
 	return id, nil
 }
 
-// lookUp gives the dispute its holder, its entries' IDs and the newest epoch, and puts each entry's words in says.
+// lookUp completes the dispute, and puts each entry's words in says.
 func (f *disputeFlags) lookUp(cmd *cobra.Command, d *dispute.Dispute, name string, says []string) error {
-	const atOnce = 8
 	c, err := f.Open(cmd)
 	if err != nil {
 		return err
 	}
-	holder, err := c.Holder(cmd.Context(), name)
+	changes, err := drafter.LookUpDispute(cmd.Context(), c, d, name)
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(cmd.Context())
-	group.SetLimit(atOnce)
-	entries := slices.Concat(d.NotMine, d.Mine)
-	for i := range entries {
-		group.Go(func() error {
-			change, err := ownChange(ctx, c, holder.ID, entries[i].Index)
-			if err == nil {
-				entries[i].ID, says[i] = change.ID(), ": "+change.Op.String()
-			}
-			return err
-		})
+	for i, change := range changes {
+		says[i] = ": " + change.Op.String()
 	}
-	err = group.Wait()
-	d.Holder, d.Origin = holder.ID, c.Chain().Current().Origin
-	d.NotMine, d.Mine = entries[:len(d.NotMine)], entries[len(d.NotMine):]
-	return err
-}
-
-// ownChange fetches a change that a holder can dispute. The registrar can dispute any, since it may have approved it.
-func ownChange(ctx context.Context, c *client.Client, holder entry.HolderID, index uint64) (*entry.Change, error) {
-	proven, err := c.Entry(ctx, index)
-	if err != nil {
-		return nil, fmt.Errorf("entry %d: %w", index, err)
-	}
-	change, err := entry.ParseChange(proven.Entry)
-	if err != nil || holder != entry.Pool && !slices.Contains(change.Parties(), holder) {
-		return nil, fmt.Errorf("entry %d is no change in this holder's name: check the index; what others did with stolen numbers falls with the theft", index)
-	}
-	return change, nil
+	return nil
 }
 
 func (f *disputeFlags) describe(w io.Writer, d *dispute.Dispute, says []string) {

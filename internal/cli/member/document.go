@@ -18,9 +18,7 @@ import (
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/crypto/keyfile"
-	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/internal/store/archive/erasure"
-	"meridian.example/cadastre/sig"
 )
 
 func documentGroup() *cobra.Command {
@@ -32,8 +30,8 @@ func documentAddCommand() *cobra.Command {
 	return changeCommand(&cobra.Command{
 		Use: "add RANGE FILE", Short: "Attach evidence to numbers that you hold", Args: cobra.ExactArgs(2),
 	}, func(d *drafting) entry.Op {
-		r := d.numbers(d.args[0])
-		return &entry.AddEvidence{Range: r, Document: d.document(d.args[1]), Holder: d.holderOf(r, "")}
+		r := d.Numbers(d.args[0])
+		return &entry.AddEvidence{Range: r, Document: d.document(d.args[1]), Holder: d.HolderOf(r, "")}
 	})
 }
 
@@ -45,26 +43,26 @@ func documentEraseCommand() *cobra.Command {
 			"If a recovery set the entry aside, the trustees can name the pool as the holder.",
 		Args: cobra.RangeArgs(2, 3),
 	}, func(d *drafting) entry.Op {
-		holder := d.holder(d.args[0])
-		if d.err != nil {
+		holder := d.Holder(d.args[0])
+		if d.Err != nil {
 			return nil
 		}
 		index, err := strconv.ParseUint(d.args[1], 10, 62)
-		if err == nil && erasure.GivenUp(d.client.Chain(), index) {
+		if err == nil && erasure.GivenUp(d.Client.Chain(), index) {
 			return d.eraseGivenUp(holder, index)
 		}
-		found, err := findDocument(d.ctx, d.client, d.args[1:])
-		d.fail(err)
-		if d.err != nil {
+		found, err := findDocument(d.Ctx, d.Client, d.args[1:])
+		d.Fail(err)
+		if d.Err != nil {
 			return nil
 		}
 		// The log would accept either of these, and erase nothing. The leader knows which entries a recovery set aside.
-		mayBeSetAside := found.change.Context != d.client.Chain().Current().Context
+		mayBeSetAside := found.change.Context != d.Client.Chain().Current().Context
 		if poolStandsIn := holder == entry.Pool && mayBeSetAside; !poolStandsIn && !slices.Contains(found.change.Parties(), holder) {
-			d.fail(fmt.Errorf("%s is not a party to entry %d", d.args[0], found.index))
+			d.Fail(fmt.Errorf("%s is not a party to entry %d", d.args[0], found.index))
 		}
-		if !found.Personal && len(d.keys) > 0 && !slices.ContainsFunc(d.keys, d.isTrustee) {
-			d.fail(errors.New("that document is evidence, which only the trustees can erase; draft their order with --out and no --key"))
+		if !found.Personal && len(d.keys) > 0 && !d.HasTrustee() {
+			d.Fail(errors.New("that document is evidence, which only the trustees can erase; draft their order with --out and no --key"))
 		}
 		return &entry.Erase{Holder: holder, Index: found.index, Document: found.Hash}
 	})
@@ -74,14 +72,10 @@ func documentEraseCommand() *cobra.Command {
 func (d *drafting) eraseGivenUp(holder entry.HolderID, index uint64) entry.Op {
 	hash, err := entry.ParseHash(d.args[len(d.args)-1])
 	if err != nil || holder != entry.Pool {
-		d.fail(fmt.Errorf("entry %d was given up, so only the trustees can erase its documents: name the pool as the holder, and give the whole hash", index))
+		d.Fail(fmt.Errorf("entry %d was given up, so only the trustees can erase its documents: name the pool as the holder, and give the whole hash", index))
 		return nil
 	}
 	return &entry.Erase{Holder: holder, Index: index, Document: hash}
-}
-
-func (d *drafting) isTrustee(key *sig.PrivateKey) bool {
-	return signers.Trustees(&d.client.Chain().Current().Config, key.Public()) > 0
 }
 
 func documentGetCommand() *cobra.Command {

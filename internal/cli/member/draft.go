@@ -1,8 +1,6 @@
 package member
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,25 +13,17 @@ import (
 	"meridian.example/cadastre/internal/base/outfile"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/internal/registry/precheck"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
-// A drafting is what a command needs to build one operation. Its methods keep
-// their first error, so that an operation can be written as one expression.
+// A drafting is what a command needs to build one operation: a Drafter, and what only a command line has.
 type drafting struct {
-	stderr    io.Writer
-	ctx       context.Context
-	client    *client.Client
-	args      []string
-	keys      []*sig.PrivateKey
-	documents []entry.Document
-	// handles, keeps and replaces are notes for those who sign later.
-	handles         []string
-	keeps, replaces bool
-	// travels is set if the change goes into a file, and so may get more signatures.
-	travels bool
+	drafter.Drafter
+	stderr io.Writer
+	args   []string
+	keys   []*sig.PrivateKey
 	// earlier is what the same command sent before, if its outcome is unknown.
 	earlier *client.Change
 	// differs is set once a file or a key is found not to be that of earlier.
@@ -42,11 +32,6 @@ type drafting struct {
 	overtaken bool
 	// matched is how far into the body of earlier the values given so far reach.
 	matched int
-	// drafted is set by a command whose change is more than an operation.
-	drafted *client.Change
-	// head is from before the first lookup. See ready.
-	head *client.Head
-	err  error
 }
 
 // draftFlags are those of every command that makes a new change.
@@ -77,16 +62,16 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 	if err != nil {
 		return err
 	}
-	s := &sending{cmd: cmd, client: d.client, request: requestOf(cmd, args, d.keys), receipt: f.receipt}
+	s := &submission{cmd: cmd, client: d.Client, request: requestOf(cmd, args, d.keys), receipt: f.receipt}
 	if f.out == "" && !f.afresh {
-		d.earlier, err = d.client.Pending().Find(s.request)
+		d.earlier, err = d.Client.Pending().Find(s.request)
 		if err != nil {
 			return err
 		}
 	}
 	// After a later change, the same command may be a new request. If there is nothing to draft, the earlier run still holds.
 	if d.earlier != nil {
-		if d.overtaken, err = d.client.Pending().MayBeOvertaken(d.earlier); err != nil {
+		if d.overtaken, err = d.Client.Pending().MayBeOvertaken(d.earlier); err != nil {
 			return err
 		}
 	}
@@ -94,16 +79,16 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 	// Only the command's files tell a new request. The operation also differs
 	// once the registry has moved on, as when the numbers have a new holder.
 	if !d.isSettling() {
-		s.change, d.err = d.sign(op)
+		s.change, d.Err = d.sign(op)
 	}
 	if d.earlier != nil && s.change == nil {
 		return d.sendAgain(s)
 	}
-	if d.err != nil {
-		return d.err
+	if d.Err != nil {
+		return d.Err
 	}
 	if f.out != "" {
-		if err := d.client.ProveParties(d.ctx, client.Bundle{s.change}); err != nil {
+		if err := d.Client.ProveParties(d.Ctx, client.Bundle{s.change}); err != nil {
 			return err
 		}
 		return saveDraft(cmd, s.change, f.out)
@@ -129,7 +114,11 @@ func (f *draftFlags) begin(cmd *cobra.Command, args []string) (*drafting, error)
 	if err != nil {
 		return nil, err
 	}
-	return &drafting{ctx: cmd.Context(), stderr: cmd.ErrOrStderr(), client: c, args: args, keys: keys, travels: f.out != ""}, nil
+	d := &drafting{Drafter: drafter.Drafter{Ctx: cmd.Context(), Client: c, Travels: f.out != ""}, stderr: cmd.ErrOrStderr(), args: args, keys: keys}
+	for _, key := range keys {
+		d.Signers = append(d.Signers, key.Public())
+	}
+	return d, nil
 }
 
 func checkNoDraft(path string) error {
@@ -141,63 +130,23 @@ func checkNoDraft(path string) error {
 
 // sign makes op a change that the keys at hand have signed, unless drafting it failed.
 func (d *drafting) sign(op entry.Op) (*client.Change, error) {
-	if d.err != nil {
-		return nil, d.err
-	}
-	if err := rules.CheckNewKeys(op); err != nil {
-		return nil, err
-	}
-	if !d.ready() {
-		return nil, d.err
-	}
-	change := cmp.Or(d.drafted, d.client.DraftAt(d.head, op, d.documents...))
-	if err := change.Check(); err != nil {
-		return nil, err
-	}
-	losses, err := d.weigh(client.Bundle{change})
+	change, loss, err := d.Change(op)
 	if err != nil {
 		return nil, err
 	}
-	for _, warning := range append(change.Review().Warnings, losses[0].Warnings()...) {
+	for _, warning := range append(change.Review().Warnings, loss.Warnings()...) {
 		fmt.Fprintln(d.stderr, "Warning:", warning)
 	}
 	if err := sig.UseEach(d.keys, change.Sign); err != nil {
 		return nil, err
 	}
 	// Whether a holder could be locked out depends on who has signed.
-	if _, ofNumbers := entry.Addresses(op); !ofNumbers && !d.travels {
-		if err := precheck.StillWanted(d.ctx, io.Discard, d.client, client.Bundle{change}, false)[0]; err != nil {
+	if _, ofNumbers := entry.Addresses(op); !ofNumbers && !d.Travels {
+		if err := precheck.StillWanted(d.Ctx, io.Discard, d.Client, client.Bundle{change}, false)[0]; err != nil {
 			return nil, err
 		}
 	}
 	return change, nil
-}
-
-// weigh returns what new changes would destroy, and notes it in them. It fails if the command's flags do not allow that.
-func (d *drafting) weigh(b client.Bundle) ([]client.Loss, error) {
-	for _, change := range b {
-		change.Handles, change.Keeps, change.Replaces = d.handles, d.keeps, d.replaces
-	}
-	losses, err := d.client.Losses(d.ctx, b)
-	if err != nil {
-		return nil, err
-	}
-	for i, change := range b {
-		if !d.keeps { // the command has --replace, or makes a record whole for the sake of a route
-			losses[i].Overwrite = ""
-		}
-		loss := losses[i]
-		change.Harms = loss.Routing
-		if op, ok := change.Op.(*entry.Transfer); ok {
-			if loss.Assignments > 0 && d.keeps {
-				return nil, fmt.Errorf("%s has %d assignment(s): choose with --keep-assignments or --drop-assignments", op.Range, loss.Assignments)
-			}
-			change.Assignments, change.AsSeen = &loss.Assignments, true
-		} else if err := precheck.Objection(d.client, change, loss); err != nil {
-			return nil, err
-		}
-	}
-	return losses, nil
 }
 
 func saveDraft(cmd *cobra.Command, change *client.Change, path string) error {

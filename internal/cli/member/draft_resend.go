@@ -36,20 +36,20 @@ func requestOf(cmd *cobra.Command, args []string, keys []*sig.PrivateKey) entry.
 // sendAgain settles the change that the same command sent before. Unless it is in the
 // log, it must pass the checks of drafting and of submitting: they may fail for
 // the very reason that it was saved, or because it would wipe something newer.
-func (d *drafting) sendAgain(s *sending) error {
+func (d *drafting) sendAgain(s *submission) error {
 	id := d.earlier.ID().Short()
 	if d.differs {
 		return fmt.Errorf("%w\nThe outcome of change %s, which this command sent with other files or keys, is still unknown. To settle it: %s",
-			d.err, id, output.CommandLine("change", "submit", d.client.Pending().Path(s.request)))
+			d.Err, id, output.CommandLine("change", "submit", d.Client.Pending().Path(s.request)))
 	}
 	fmt.Fprintf(d.stderr, "This command has already sent change %s, whose outcome is unknown. Settling that; --afresh would make a second change.\n", id)
-	if s.change, s.isRerun = d.earlier, true; d.err == nil {
-		_, d.err = d.weigh(client.Bundle{new(*d.earlier)}) // a copy, since the notes must stay those of its own drafting
+	if s.change, s.isRerun = d.earlier, true; d.Err == nil {
+		_, d.Err = d.Weigh(client.Bundle{new(*d.earlier)}) // a copy, since the notes must stay those of its own drafting
 	}
-	if d.err == nil {
-		d.err = precheck.StillWanted(d.ctx, d.stderr, d.client, client.Bundle{d.earlier}, false)[0]
+	if d.Err == nil {
+		d.Err = precheck.StillWanted(d.Ctx, d.stderr, d.Client, client.Bundle{d.earlier}, false)[0]
 	}
-	return s.run(d.err)
+	return s.run(d.Err)
 }
 
 // given notes a key or an ID that the command has read, perhaps from a file that has changed.
@@ -73,14 +73,14 @@ func (d *drafting) given(value []byte) {
 // givenToErase is given for an erasure, which names the document and not its contact.
 // The entry that brought the document has the two side by side.
 func (d *drafting) givenToErase(earlier *entry.Erase, key []byte) {
-	logged, err := d.client.Entry(d.ctx, earlier.Index)
+	logged, err := d.Client.Entry(d.Ctx, earlier.Index)
 	if err != nil {
-		d.fail(err)
+		d.Fail(err)
 		return
 	}
 	brought, err := entry.ParseChange(logged.Entry)
 	if err != nil {
-		d.fail(err)
+		d.Fail(err)
 		return
 	}
 	var contacts []entry.Contact
@@ -100,7 +100,7 @@ func (d *drafting) givenToErase(earlier *entry.Erase, key []byte) {
 // failToRead is fail for an error in the command's own files.
 func (d *drafting) failToRead(err error) {
 	if err != nil && d.earlier != nil { // an error so far may only be the earlier change's effect
-		d.err, d.differs = err, true
+		d.Err, d.differs = err, true
 	}
-	d.fail(err)
+	d.Fail(err)
 }

@@ -38,13 +38,13 @@ The registrar must sign too, so write the change with --out and send it to them.
 			key, roles, limited := strings.Cut(text, ":")
 			contact := entry.Contact{Key: d.publicKey(key), Roles: entry.AllRoles}
 			if limited {
-				contact.Roles = d.roles(roles)
+				contact.Roles = d.Roles(roles)
 			}
 			op.Setup.Contacts = append(op.Setup.Contacts, contact)
 		}
 		if len(contacts) == 0 {
 			if len(d.keys) == 0 {
-				d.fail(errors.New("a holder needs a contact: give --key or --contact"))
+				d.Fail(errors.New("a holder needs a contact: give --key or --contact"))
 				return nil
 			}
 			first := d.keys[0].Public()
@@ -52,7 +52,7 @@ The registrar must sign too, so write the change with --out and send it to them.
 			op.Setup.Contacts = []entry.Contact{{Key: first, Roles: entry.AllRoles}}
 		}
 		if err := op.Setup.CheckStaffed(); err != nil {
-			d.fail(fmt.Errorf("the holder could never meet its threshold: %w; add --contact, or lower it", err))
+			d.Fail(fmt.Errorf("the holder could never meet its threshold: %w; add --contact, or lower it", err))
 		}
 		op.Setup.Contacts[0].Details = d.document(details)
 		return &op

@@ -21,16 +21,6 @@ func (e writeError) ExitCode() int {
 	return output.StatusRefused
 }
 
-// worse returns the failure that sets the status of many changes. An unknown outcome must be settled, and
-// a change that is saved and not in full force may be an intruder's work, so a refusal hides neither.
-func worse(worst, next error) error {
-	rank := map[api.Outcome]int{api.Refused: 0, api.Saved: 1, api.Unknown: 2}
-	if worst == nil || rank[client.OutcomeOf(next)] >= rank[client.OutcomeOf(worst)] && client.OutcomeOf(worst) != api.Unknown {
-		return next
-	}
-	return worst
-}
-
 // savedError is a failure on this machine after the registry saved the change.
 type savedError struct{ error }
 

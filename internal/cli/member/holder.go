@@ -1,9 +1,6 @@
 package member
 
 import (
-	"fmt"
-	"strconv"
-
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
@@ -20,7 +17,7 @@ func holderSetCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "set HOLDER NAME=VALUE...", Short: "Write public fields; NAME= removes one", Args: cobra.MinimumNArgs(2)}
 	publish := publishFlag(cmd)
 	return changeCommand(cmd, func(d *drafting) entry.Op {
-		return &entry.SetFields{Fields: d.fields(fields.Self, d.args[1:], *publish), Holder: d.holder(d.args[0])}
+		return &entry.SetFields{Fields: d.fields(fields.Self, d.args[1:], *publish), Holder: d.Holder(d.args[0])}
 	})
 }
 
@@ -28,10 +25,6 @@ func holderThresholdCommand() *cobra.Command {
 	return changeCommand(&cobra.Command{
 		Use: "threshold HOLDER transfer|manage COUNT", Short: "Set how many contacts must sign for a role", Args: cobra.ExactArgs(3),
 	}, func(d *drafting) entry.Op {
-		need, err := strconv.ParseUint(d.args[2], 10, 8)
-		if err != nil {
-			d.fail(fmt.Errorf("%q is not a count of signatures", d.args[2]))
-		}
-		return &entry.SetThreshold{Role: d.roles(d.args[1]), Need: uint8(need), Holder: d.holder(d.args[0])}
+		return d.SetThreshold(d.args[0], d.args[1], d.args[2])
 	})
 }

@@ -22,19 +22,19 @@ func holderBindCommand() *cobra.Command {
 		for _, pair := range pairs {
 			name, key, ok := strings.Cut(pair, "=")
 			if !ok {
-				d.fail(fmt.Errorf("%q is not HOLDER=KEY: give one such pair for each holder, with no blanks around = and no headings", pair))
+				d.Fail(fmt.Errorf("%q is not HOLDER=KEY: give one such pair for each holder, with no blanks around = and no headings", pair))
 			}
 			binding := entry.Binding{Key: d.publicKey(key)}
-			holder := d.findHolder(name)
+			holder := d.FindHolder(name)
 			binding.Holder = holder.ID
 			if listed[binding.Holder] {
-				d.fail(fmt.Errorf("%s is listed twice, and each key would get every role: keep one pair", name))
+				d.Fail(fmt.Errorf("%s is listed twice, and each key would get every role: keep one pair", name))
 			}
 			if len(pairs) > 1 && !holder.Imported {
-				d.fail(fmt.Errorf("%s was not imported, and a recovery that voided its enrolment would undo the order for every holder: bind it in an order of its own", name))
+				d.Fail(fmt.Errorf("%s was not imported, and a recovery that voided its enrolment would undo the order for every holder: bind it in an order of its own", name))
 			}
-			if d.err == nil && binding.Replaces() {
-				d.fail(binding.Key.CheckUsable())
+			if d.Err == nil && binding.Replaces() {
+				d.Fail(binding.Key.CheckUsable())
 			}
 			listed[binding.Holder] = true
 			op.Bindings = append(op.Bindings, binding)

@@ -23,6 +23,7 @@ import (
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/registry/sending"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"
 )
@@ -229,7 +230,7 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 			result.Saved++
 			continue
 		}
-		step.Error, worst = r.Err.Error(), worse(worst, r.Err)
+		step.Error, worst = r.Err.Error(), sending.Worse(worst, r.Err)
 	}
 	if client.OutcomeOf(worst) == api.Unknown {
 		worst = fmt.Errorf("%w\nSome may yet be saved. %s", worst, unsettledAdvice)

@@ -10,9 +10,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/internal/registry/routes"
-	"meridian.example/cadastre/internal/registry/routes/draft"
-	"meridian.example/cadastre/number"
 )
 
 func routeGroup() *cobra.Command {
@@ -24,50 +23,20 @@ func routeGroup() *cobra.Command {
 type routeDrafting struct {
 	*drafting
 	holderName string
-	record     *draft.Record
+	routing    *drafter.Routing
 }
 
 // routingCommand makes cmd write the fields that edit returns, to the record that edit has opened, unless edit has drafted the change.
 func routingCommand(cmd *cobra.Command, edit func(*routeDrafting) map[string]string) *cobra.Command {
 	holder := cmd.Flags().String("holder", "", "act for this `holder` (default: whoever holds the numbers)")
 	return changeCommand(cmd, func(plain *drafting) entry.Op {
-		d := &routeDrafting{drafting: plain, holderName: *holder}
+		d := &routeDrafting{drafting: plain, holderName: *holder, routing: plain.Routing(*holder)}
 		values := edit(d)
-		if d.err != nil {
-			return nil
+		if d.Err == nil && d.Drafted != nil {
+			return d.Drafted.Op
 		}
-		if d.drafted != nil {
-			return d.drafted.Op
-		}
-		op, err := d.record.Write(values)
-		d.fail(err)
-		return op
+		return d.routing.Write(values)
 	})
-}
-
-// open returns what counts for numbers now, or nothing after a failure.
-func (d *routeDrafting) open(numbers number.Range) routes.Data {
-	if holder := d.holderOf(numbers, d.holderName); d.err == nil {
-		d.record, d.err = draft.Open(d.ctx, d.client, holder, numbers)
-	}
-	if d.err != nil {
-		return routes.Data{}
-	}
-	return d.record.WithoutEnded()
-}
-
-func (d *routeDrafting) asn(text string) routes.ASN {
-	asn, err := routes.ParseASN(text)
-	d.fail(err)
-	return asn
-}
-
-// route reads the arguments PREFIX ASN. It also returns the routes that the prefix has.
-func (d *routeDrafting) route(maxLength int) (routes.Route, []routes.Route) {
-	prefix := d.numbers(d.args[0])
-	route, err := routes.NewRoute(prefix, d.asn(d.args[1]), maxLength)
-	d.fail(err)
-	return route, d.open(prefix).Routes
 }
 
 func routeAddCommand() *cobra.Command {
@@ -80,8 +49,7 @@ So add the routes of its parts first. AS0 allows none.`,
 	}
 	maxLength := cmd.Flags().Int("max-length", 0, "also allow the prefix's parts up to this `length` (default: only the prefix itself)")
 	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
-		route, _ := d.route(*maxLength)
-		return map[string]string{route.Field(): route.Value()}
+		return d.routing.Add(d.args[0], d.args[1], *maxLength)
 	})
 }
 
@@ -89,11 +57,7 @@ func routeRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "remove PREFIX ASN", Short: "End a route", Args: cobra.ExactArgs(2)}
 	maxLength := cmd.Flags().Int("max-length", 0, "fail unless the route has this maximum `length`")
 	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
-		route, all := d.route(*maxLength)
-		if !slices.ContainsFunc(all, func(r routes.Route) bool { return r == route || *maxLength == 0 && r.Origin == route.Origin }) {
-			d.fail(fmt.Errorf("there is no %s; to see what there is, run: cadastre lookup %s", route, route.Prefix))
-		}
-		return map[string]string{route.Field(): ""}
+		return d.routing.Remove(d.args[0], d.args[1], *maxLength)
 	})
 }
 
@@ -134,8 +98,8 @@ func (d *routeDrafting) givenValues(values map[string]string) map[string]string 
 
 // unlessNothing returns values, but fails if they would only remove fields of which the main one is not there.
 func (d *routeDrafting) unlessNothing(main string, values map[string]string) map[string]string {
-	if d.err == nil && values[main] == "" && d.record.Fields()[main] == "" {
-		d.fail(fmt.Errorf("%s has nothing of the kind to remove", d.args[0]))
+	if d.Err == nil && values[main] == "" && d.routing.Record.Fields()[main] == "" {
+		d.Fail(fmt.Errorf("%s has nothing of the kind to remove", d.args[0]))
 	}
 	return values
 }
@@ -143,9 +107,9 @@ func (d *routeDrafting) unlessNothing(main string, values map[string]string) map
 func providersCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "providers ASN {PROVIDER... | none}", Short: "Name all the providers of an AS; AS0 says that it has none", Args: cobra.MinimumNArgs(2)}
 	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
-		wanted := routes.Data{Numbers: d.asn(d.args[0]).Range()}
+		wanted := routes.Data{Numbers: d.ASN(d.args[0]).Range()}
 		d.failToRead(wanted.Read(routes.FieldProviders, d.asNumbersOrNone()))
-		d.open(wanted.Numbers)
+		d.routing.Open(wanted.Numbers)
 		return d.unlessNothing(routes.FieldProviders, d.givenValues(map[string]string{routes.FieldProviders: routes.JoinASNs(wanted.Providers)}))
 	})
 }
@@ -156,13 +120,13 @@ func reverseCommand() *cobra.Command {
 	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
 		prefix, notZone := routes.ParseZone(d.args[0])
 		if notZone != nil {
-			prefix = d.numbers(d.args[0])
+			prefix = d.Numbers(d.args[0])
 		}
 		hosts := d.listOrNone()
 		if len(hosts) == 0 && len(*ds) > 0 {
-			d.fail(fmt.Errorf("--ds needs name servers for %s", prefix))
+			d.Fail(fmt.Errorf("--ds needs name servers for %s", prefix))
 		}
-		d.open(prefix)
+		d.routing.Open(prefix)
 		return d.unlessNothing(routes.FieldNameServers, d.givenValues(map[string]string{routes.FieldNameServers: strings.Join(hosts, "\n"), routes.FieldDS: strings.Join(*ds, "\n")}))
 	})
 }

@@ -30,21 +30,21 @@ func setMembersCommand(use, short string, verb rules.SetAction) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.MinimumNArgs(2)}
 	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
 		name, owner, err := routes.ParseSetName(d.args[0])
-		d.fail(err)
+		d.Fail(err)
 		members, err := routes.ParseMembers(d.asNumbersOrNone())
 		if d.failToRead(err); len(members) == 0 && verb != rules.SetReplace {
-			d.fail(errors.New("name at least one member"))
+			d.Fail(errors.New("name at least one member"))
 		}
 		if d.earlier != nil {
 			named, _ := d.earlier.SetMembers()
 			d.differs = d.differs || !slices.Equal(named, members)
 		}
-		if !d.ready() {
+		if !d.Ready() {
 			return nil
 		}
 		// Whether the set exists is left to the leader, so that no key can stop an order by ending it for a while.
-		if holder := d.holderOf(owner.Range(), d.holderName); d.err == nil {
-			d.drafted, d.err = d.client.DraftSetAt(d.head, holder, verb, name, members)
+		if holder := d.HolderOf(owner.Range(), d.holderName); d.Err == nil {
+			d.Drafted, d.Err = d.Client.DraftSetAt(d.Head, holder, verb, name, members)
 		}
 		return nil
 	})

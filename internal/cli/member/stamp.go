@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/registry/precheck"
+	"meridian.example/cadastre/internal/registry/sending"
 	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -60,7 +61,7 @@ func heldBack(b client.Bundle, objection error) error {
 	if objection == nil || i < 0 {
 		return objection
 	}
-	return writeError{&client.UnknownError{Cause: fmt.Errorf("it was sent before, and is held back this time: %w", objection), Change: b[i]}}
+	return writeError{sending.HeldBack(b[i], objection)}
 }
 
 func knowsContext(c *client.Client, b client.Bundle) bool {

@@ -13,15 +13,13 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/outfile"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/registry/precheck"
+	"meridian.example/cadastre/internal/registry/sending"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
 
-// A sending takes one signed change to its outcome. Every command does so in the same
-// steps: check, note, send, report, forget. Killed at any of them and run again, it
-// finds the note or has sent nothing, so it makes the change once.
-type sending struct {
+// A submission is one signed change that a command takes to its outcome, and reports.
+type submission struct {
 	cmd    *cobra.Command
 	client *client.Client
 	change *client.Change
@@ -34,35 +32,22 @@ type sending struct {
 }
 
 // run sends the change. Objection is what the command's checks have against it, or nil.
-func (s *sending) run(objection error) error {
+func (s *submission) run(objection error) error {
 	if err := checkReceipt(s.receipt); err != nil {
 		return err
 	}
-	if objection = precheck.UnlessDecided(s.cmd.Context(), s.client, s.change, objection); objection != nil {
-		if !s.change.InDoubt {
-			return objection
-		}
-		return s.report(nil, &client.UnknownError{Cause: fmt.Errorf("it was sent before, and is held back this time: %w", objection), Change: s.change})
-	}
-	precheck.PutApprovalsLast(s.cmd.Context(), s.client, client.Bundle{s.change})
-	if err := s.client.Pending().Keep(s.request, s.change); err != nil {
+	output.SurviveClosedOutput()
+	result, err := sending.One(s.cmd.Context(), s.cmd.ErrOrStderr(), s.client, s.request, s.change, objection)
+	if err != nil {
 		return err
 	}
-	output.SurviveClosedOutput()
-	r, err := s.client.Submit(s.cmd.Context(), s.change)
-	if client.OutcomeOf(err) == api.Unknown {
-		// A command that ran beside this one may have ended the note, and a rerun needs it.
-		if unkept := s.client.Pending().Keep(s.request, s.change); unkept != nil {
-			fmt.Fprintln(s.cmd.ErrOrStderr(), "Warning: the change could not be noted again, so settle it from its file:", unkept)
-		}
-	}
-	return s.report(r, err)
+	return s.report(result.Receipt, result.Err)
 }
 
 // report tells the outcome. The note of a saved change goes only once its receipt and
 // the output are written. That of a refused one goes first: a new change is then no
 // second one, while the note would leave every later refusal in doubt.
-func (s *sending) report(r *receipt.Receipt, err error) error {
+func (s *submission) report(r *receipt.Receipt, err error) error {
 	outcome := client.OutcomeOf(err)
 	result := map[string]any{"outcome": outcome, "id": s.change.ID(), "says": s.change.Op.String()}
 	if err == nil {
@@ -115,7 +100,7 @@ func (s *sending) report(r *receipt.Receipt, err error) error {
 
 // writtenOver returns an entry that has undone a rerun's saved change, or 0. The rerun may be a retry, which must
 // make no second change, or a new request, which must. Only the user knows which, so it must not simply succeed.
-func (s *sending) writtenOver(r *receipt.Receipt) (uint64, error) {
+func (s *submission) writtenOver(r *receipt.Receipt) (uint64, error) {
 	if !s.isRerun {
 		return 0, nil
 	}
@@ -126,7 +111,7 @@ func (s *sending) writtenOver(r *receipt.Receipt) (uint64, error) {
 	return later, nil
 }
 
-func (s *sending) forget(inForce bool) {
+func (s *submission) forget(inForce bool) {
 	warnIfStillNoted(s.cmd, s.client.Pending().Settle(s.change, inForce))
 }
 

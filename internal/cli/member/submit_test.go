@@ -33,7 +33,7 @@ func TestAnUnknownChangeIsNotedThoughItsNoteWentWhileItWasSent(t *testing.T) {
 	alice := r.Member("ALICE", "10.1.0.0/16")
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	s := sending{cmd: new(cobra.Command), request: entry.Hash{1}, file: filepath.Join(t.TempDir(), "unknown.change")}
+	s := submission{cmd: new(cobra.Command), request: entry.Hash{1}, file: filepath.Join(t.TempDir(), "unknown.change")}
 	s.cmd.SetContext(ctx)
 	s.cmd.SetOut(io.Discard)
 	replica, err := url.Parse(r.URL())
@@ -103,7 +103,7 @@ func submitDraft(t *testing.T, c *client.Client, change *client.Change) error {
 	cmd := new(cobra.Command)
 	cmd.SetContext(t.Context())
 	cmd.SetOut(io.Discard)
-	s := sending{cmd: cmd, client: c, change: change, request: change.ID(), file: filepath.Join(t.TempDir(), "draft")}
+	s := submission{cmd: cmd, client: c, change: change, request: change.ID(), file: filepath.Join(t.TempDir(), "draft")}
 	return s.run(precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, client.Bundle{change}, false)[0])
 }
 

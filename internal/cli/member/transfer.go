@@ -2,31 +2,27 @@ package member
 
 import (
 	"cmp"
-	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/command"
+	"meridian.example/cadastre/internal/registry/drafter"
 )
 
 func poolGroup() *cobra.Command {
 	return command.Group("pool", "Act for the free pool, as the registrar", changeCommand(&cobra.Command{
 		Use: "add RANGE", Short: "Add numbers that are new to the registry", Args: cobra.ExactArgs(1),
-	}, func(d *drafting) entry.Op { return &entry.AddNumbers{Range: d.numbers(d.args[0])} }))
+	}, func(d *drafting) entry.Op { return &entry.AddNumbers{Range: d.Numbers(d.args[0])} }))
 }
-
-// defaultDays is how long a transfer lasts as a draft.
-const defaultDays = 30
 
 type transferFlags struct {
 	draftFlags
-	from, to        string
-	evidence        []string
-	days            uint16
-	keep, drop, all bool
+	drafter.Terms
+	from     string
+	evidence []string
+	all      bool
 }
 
 func transferCommand() *cobra.Command {
@@ -46,13 +42,13 @@ Several ranges, or --all, make a bundle that is signed in one act.`,
 			return cobra.MinimumNArgs(1)(cmd, args)
 		},
 	}
-	cmd.Flags().StringVar(&t.to, "to", "", "the `holder` who receives the numbers")
+	cmd.Flags().StringVar(&t.To, "to", "", "the `holder` who receives the numbers")
 	cmd.Flags().StringVar(&t.from, "from", "", "the `holder` who gives them (default: whoever holds them)")
 	cmd.Flags().StringArrayVar(&t.evidence, "evidence", nil, "attach this `file`, which only the parties and the operator can read (repeatable)")
-	cmd.Flags().BoolVar(&t.keep, "keep-assignments", false, "the assignments in the range go to the new holder")
-	cmd.Flags().BoolVar(&t.drop, "drop-assignments", false, "the assignments in the range are deleted")
+	cmd.Flags().BoolVar(&t.Keep, "keep-assignments", false, "the assignments in the range go to the new holder")
+	cmd.Flags().BoolVar(&t.Drop, "drop-assignments", false, "the assignments in the range are deleted")
 	cmd.MarkFlagsMutuallyExclusive("keep-assignments", "drop-assignments")
-	cmd.Flags().Uint16Var(&t.days, "days", defaultDays, "the draft lapses after this many days; 0 is never")
+	cmd.Flags().Uint16Var(&t.Days, "days", drafter.DefaultDays, "the draft lapses after this many days; 0 is never")
 	cmd.Flags().BoolVar(&t.all, "all", false, "transfer all that --from holds, in place of a range")
 	command.Require(cmd, "to")
 	t.addAll(cmd)
@@ -66,25 +62,17 @@ Several ranges, or --all, make a bundle that is signed in one act.`,
 }
 
 func (t *transferFlags) draftOne(d *drafting) entry.Op {
-	numbers := d.numbers(d.args[0])
-	op := t.terms(d, d.holderOf(numbers, t.from))
+	numbers := d.Numbers(d.args[0])
+	op := t.terms(d, d.HolderOf(numbers, t.from))
 	op.Range = numbers
 	return &op
 }
 
 // terms returns a transfer that lacks only its numbers.
 func (t *transferFlags) terms(d *drafting, from entry.HolderID) entry.Transfer {
-	// With neither flag there seem to be no assignments. But a forgery may have hidden some, so none is dropped unasked.
-	d.keeps = !t.keep && !t.drop
-	op := entry.Transfer{From: from, To: d.holder(t.to), KeepAssignments: !t.drop}
-	if d.err == nil && op.From == op.To {
-		d.fail(fmt.Errorf("%s already holds %s", t.to, cmp.Or(strings.Join(d.args, " "), "them")))
-	}
+	op := d.Transfer(from, t.Terms, cmp.Or(strings.Join(d.args, " "), "them"))
 	for _, file := range t.evidence {
 		op.Evidence = append(op.Evidence, d.document(file))
-	}
-	if t.days > 0 {
-		op.Expires = uint64(time.Now().AddDate(0, 0, int(t.days)).Unix())
 	}
 	return op
 }

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/registry/sending"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
@@ -21,12 +22,12 @@ func (t *transferFlags) draftMany(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	terms := t.terms(d, d.holder(t.from))
+	terms := t.terms(d, d.Holder(t.from))
 	ranges, err := input.Each(args, number.Parse)
-	if t.all && d.err == nil {
-		ranges, err = d.client.Held(d.ctx, terms.From)
+	if t.all && d.Err == nil {
+		ranges, err = d.Client.Held(d.Ctx, terms.From)
 	}
-	if err := errors.Join(d.err, err); err != nil {
+	if err := errors.Join(d.Err, err); err != nil {
 		return err
 	}
 	if len(ranges) == 0 {
@@ -34,13 +35,13 @@ func (t *transferFlags) draftMany(cmd *cobra.Command, args []string) error {
 	}
 	b := draftFile{isBundle: true}
 	for _, terms.Range = range ranges {
-		b.Bundle = append(b.Bundle, d.client.DraftAt(d.head, new(terms), d.documents...))
+		b.Bundle = append(b.Bundle, d.Client.DraftAt(d.Head, new(terms), d.Documents...))
 	}
 	if err := b.Check(); err != nil {
 		return err
 	}
-	err = eachAtOnce(cmd, b.Bundle, func(i int, _ *client.Change) error {
-		holder, err := d.client.HolderOf(d.ctx, ranges[i])
+	err = sending.EachAtOnce(d.Ctx, b.Bundle, func(i int, _ *client.Change) error {
+		holder, err := d.Client.HolderOf(d.Ctx, ranges[i])
 		if err == nil && holder != terms.From {
 			err = fmt.Errorf("%s does not hold %s", t.from, ranges[i])
 		}
@@ -49,14 +50,14 @@ func (t *transferFlags) draftMany(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	losses, err := d.weigh(b.Bundle)
+	losses, err := d.Weigh(b.Bundle)
 	if err == nil {
-		err = d.client.ProveParties(d.ctx, b.Bundle)
+		err = d.Client.ProveParties(d.Ctx, b.Bundle)
 	}
 	if err != nil {
 		return err
 	}
-	reviews := b.Reviews(d.client.Chain())
+	reviews := b.Reviews(d.Client.Chain())
 	for i, review := range reviews {
 		review.AddLoss(losses[i])
 	}

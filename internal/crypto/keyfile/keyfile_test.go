@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"meridian.example/cadastre/internal/crypto/keyfile/keytext"
 	"meridian.example/cadastre/sig"
 )
 
@@ -49,7 +50,7 @@ func TestEachFormGivesItsKeyAsPeopleSaveIt(t *testing.T) {
 func TestAKeyOfAnotherKindIsRefusedByItsKind(t *testing.T) {
 	other := must(ecdsa.GenerateKey(elliptic.P256(), nil))
 	for _, text := range everyForm(other, other.Public()) {
-		if _, err := parse(text); err == nil || !strings.Contains(err.Error(), "only Ed25519") {
+		if _, err := keytext.Parse(text); err == nil || !strings.Contains(err.Error(), "only Ed25519") {
 			t.Errorf("%q gives %v", text, err)
 		}
 	}
@@ -60,7 +61,7 @@ func FuzzParse(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if f, err := parse(text); err == nil && f.key != nil && !sig.Verify(f.public, [32]byte{}, f.key.Sign([32]byte{})) {
+		if f, err := keytext.Parse(text); err == nil && f.Key != nil && !sig.Verify(f.Public, [32]byte{}, f.Key.Sign([32]byte{})) {
 			t.Error("its key does not sign for its public key")
 		}
 	})

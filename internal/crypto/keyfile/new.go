@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/term"
 
+	"meridian.example/cadastre/internal/crypto/keyfile/keytext"
 	"meridian.example/cadastre/sig"
 )
 
@@ -35,11 +36,11 @@ func New(path string, plain bool) (sig.PublicKey, error) {
 	return key.Public(), nil
 }
 
-// LockUnderNew is Lock with a NewPassphrase. It returns nil if the person gives none.
+// LockUnderNew is keytext.Lock with a NewPassphrase. It returns nil if the person gives none.
 func LockUnderNew(key *sig.PrivateKey, prompt string) ([]byte, error) {
 	passphrase, err := NewPassphrase(prompt)
 	if err != nil || len(passphrase) == 0 {
 		return nil, err
 	}
-	return Lock(key, passphrase)
+	return keytext.Lock(key, passphrase)
 }

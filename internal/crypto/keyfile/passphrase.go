@@ -2,7 +2,6 @@ package keyfile
 
 import (
 	"bytes"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,8 @@ import (
 	"golang.org/x/term"
 
 	"meridian.example/cadastre/internal/base/bounded"
+	"meridian.example/cadastre/internal/crypto/keyfile/keytext"
+	"meridian.example/cadastre/sig"
 )
 
 // PassphraseVariable names a file whose first line is the passphrase, for a command with no terminal.
@@ -18,22 +19,15 @@ const PassphraseVariable = "CADASTRE_PASSPHRASE_FILE"
 
 const passphraseTries = 3
 
-var errWrongPassphrase = errors.New("the passphrase is wrong")
-
 // withPassphrase calls open with the passphrase for a key's file. A person gets several tries.
-func withPassphrase(path string, open func([]byte) (any, error)) (any, error) {
+func withPassphrase(path string, open func([]byte) (*sig.PrivateKey, error)) (*sig.PrivateKey, error) {
 	for try := 1; ; try++ {
 		passphrase, typed, err := passphraseFor(fmt.Sprintf("Passphrase for %q: ", path))
 		if err != nil {
 			return nil, err
 		}
-		if len(passphrase) > 0 {
-			if key, err := open(passphrase); !errors.Is(err, x509.IncorrectPasswordError) {
-				return key, err
-			}
-		}
-		if !typed || try == passphraseTries {
-			return nil, errWrongPassphrase
+		if key, err := open(passphrase); !errors.Is(err, keytext.ErrWrongPassphrase) || !typed || try == passphraseTries {
+			return key, err
 		}
 	}
 }
@@ -57,7 +51,7 @@ func passphraseFor(prompt string) (passphrase []byte, typed bool, err error) {
 		passphrase, err = askAtTerminal(prompt)
 		return passphrase, true, err
 	}
-	text, err := bounded.ReadFile(path, maxFile)
+	text, err := bounded.ReadFile(path, keytext.MaxBytes)
 	line, _, _ := bytes.Cut(bytes.TrimPrefix(text, []byte("\ufeff")), []byte("\n"))
 	if passphrase = bytes.TrimSuffix(line, []byte("\r")); err == nil && len(passphrase) == 0 {
 		err = fmt.Errorf("the first line of %s is empty", path)

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"golang.org/x/crypto/ssh"
+
+	"meridian.example/cadastre/internal/crypto/keyfile/keytext"
 )
 
 func TestAFileOfSeveralPublicKeysNamesNone(t *testing.T) {
@@ -17,10 +19,10 @@ func TestAFileOfSeveralPublicKeysNamesNone(t *testing.T) {
 		}
 		return ssh.MarshalAuthorizedKey(key)
 	}
-	if _, err := parse(slices.Concat(line(1), line(2))); err == nil {
+	if _, err := keytext.Parse(slices.Concat(line(1), line(2))); err == nil {
 		t.Error("the first of two keys was taken")
 	}
-	if _, err := parse(slices.Concat(line(1), []byte("\r\n# a comment\r\n"))); err != nil {
+	if _, err := keytext.Parse(slices.Concat(line(1), []byte("\r\n# a comment\r\n"))); err != nil {
 		t.Error(err)
 	}
 }

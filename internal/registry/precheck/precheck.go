@@ -32,34 +32,35 @@ func Objection(c *client.Client, change *client.Change, loss client.Loss) error 
 	case loss.Rebinding != "":
 		return fmt.Errorf("%s: leave it out, or have the trustees sign \"contact add\" or \"contact replace\"", loss.Rebinding)
 	case loss.Overwrite != "" && keepsRoles(change.Op): // --replace at its submission would seem to take them away
-		return fmt.Errorf("%s: run \"contact add\" again and add --replace, or use \"contact grant\" if no range is involved", loss.Overwrite)
+		return Stopf("%s", loss.Overwrite).Then(`: run "contact add" again and add --replace, or use "contact grant" if no range is involved`, Replace)
 	case loss.Overwrite != "" && !change.MayReplace() && change.Op.Code().AddsContact():
-		return fmt.Errorf("%s: add --replace, or use \"contact grant\" or \"contact details\" if no range is involved", loss.Overwrite)
+		return Stopf("%s", loss.Overwrite).Then(`: add --replace, or use "contact grant" or "contact details" if no range is involved`, Replace)
 	case loss.Overwrite != "" && !change.MayReplace():
-		return fmt.Errorf("%s: use \"record edit\", or add --replace", loss.Overwrite)
+		return Stopf("%s", loss.Overwrite).Then(`: use "record edit", or add --replace`, Replace)
 	case loss.Lockout != "":
-		return fmt.Errorf("%s: have the managers who stay sign this change too, with another --key or by way of --out", loss.Lockout)
+		return Stopf("%s: have the managers who stay sign this change too", loss.Lockout).Then(", with another --key or by way of --out")
 	case loss.Unroutable != "":
-		return fmt.Errorf("%s: first add another key, or lower the threshold with \"holder set\"", loss.Unroutable)
+		return Stopf("%s: first add another key, or lower the threshold", loss.Unroutable).Then(` with "holder set"`)
 	}
 	op, ok := change.Op.(*entry.Transfer)
 	if ok && op.KeepAssignments && change.Keeps && loss.Assignments > 0 {
-		return fmt.Errorf("the transfer would take %d assignment(s) along, and its drafter saw none: delete them first, or add --keep-assignments to \"change submit\"", loss.Assignments)
+		return Stopf("the transfer would take %d assignment(s) along, and its drafter saw none", loss.Assignments).
+			Then(`: delete them first, or add --keep-assignments to "change submit"`, KeepAssignments)
 	}
 	if !ok || !change.AsSeen {
 		return nil
 	}
-	const advice = "add --drop-assignments to \"change submit\", or withdraw it and draft it again"
+	const advice = ": add --drop-assignments to \"change submit\", or withdraw it and draft it again"
 	switch {
 	case op.KeepAssignments || loss.Assignments == 0:
 	case change.Assignments == nil: // as in a notice's draft, since the log does not have what the signers saw
-		return fmt.Errorf("the transfer would drop %d assignment(s), and its draft does not say how many were meant to go: %s", loss.Assignments, advice)
+		return Stopf("the transfer would drop %d assignment(s), and its draft does not say how many were meant to go", loss.Assignments).Then(advice, DropAssignments)
 	case loss.Assignments > *change.Assignments:
-		return fmt.Errorf("the transfer would drop %d assignment(s), and its drafter chose that for %d: %s", loss.Assignments, *change.Assignments, advice)
+		return Stopf("the transfer would drop %d assignment(s), and its drafter chose that for %d", loss.Assignments, *change.Assignments).Then(advice, DropAssignments)
 	}
 	// A holder's keys could keep an order out by writing again and again.
 	if len(loss.Unseen) > 0 && !signers.Quorum(c.Chain().Current(), signers.Of(change.Change)) {
-		return fmt.Errorf("%s: %s", loss.DescribeUnseen(), advice)
+		return Stopf("%s", loss.DescribeUnseen()).Then(advice, DropAssignments)
 	}
 	return nil
 }
