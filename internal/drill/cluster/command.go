@@ -40,15 +40,18 @@ func (c *Cluster) arguments(n *Node) ([]string, error) {
 			args = append(args, "--dial", link+"="+link)
 		}
 	}
-	if n.Role != Replica {
+	if n.Role == Witness {
 		return args, nil
 	}
 	operator, err := sig.ReadKeyFile(c.Keys.Operator)
 	if err != nil {
 		return nil, err
 	}
-	grant := operators.Grant{Key: operator.Public(), Epoch: c.Keys.OperatorEpoch}
-	args = append(args, "--log-key", c.Keys.Log, "--log-key", c.NextLogKey(), "--peer-listen", n.Peer, "--operator", grant.String(),
+	args = append(args, "--operator", operators.Grant{Key: operator.Public(), Epoch: c.Keys.OperatorEpoch}.String())
+	if n.Role == Mirror {
+		return args, nil
+	}
+	args = append(args, "--log-key", c.Keys.Log, "--log-key", c.NextLogKey(), "--peer-listen", n.Peer,
 		"--rdap", hostPort(n.RDAP), "--whois", n.WHOIS)
 	for _, peer := range c.Replicas {
 		key, err := sig.ReadKeyFile(peer.Key)
