@@ -1,21 +1,3 @@
-// Package client reads from and writes to a Cadastre registry, believing
-// nothing but its trust file.
-//
-//	c, err := client.Open("registry.trust", client.Options{})
-//	answer, err := c.Find(ctx, "192.0.2.1")
-//
-// Every answer is proven against a [Head]: a checkpoint that a quorum of
-// witnesses and mirrors cosigned. A head is checked once, so a lookup costs one
-// request and one walk of its proof. The client keeps its newest head on disk,
-// and accepts another only with proof that both are the same history. A call
-// never returns a checkpoint older than one seen before the call began.
-//
-// A replica that is down, slow, behind or lying costs time, and the next one
-// is asked. After a recovery the client finds the new epoch by itself, through
-// the mirrors and witnesses if every replica has moved.
-//
-// A Client is safe for concurrent use. Several may share one memory directory,
-// also across processes, and then what one has seen counts for all.
 package client
 
 import (

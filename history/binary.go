@@ -13,7 +13,7 @@ import (
 // MaxBinaryBytes is above the most that a page's entries and proofs take in the binary form.
 const MaxBinaryBytes = 4 << 20
 
-// Binary returns the page without its checkpoint and verdicts, for a reader that has both. docs/reading.md has the format.
+// Binary returns the page without its checkpoint and verdicts, for a reader that has both. docs/spec/answers.md has the format.
 func (p *Page) Binary() []byte {
 	b := binary.AppendUvarint(binary.AppendUvarint(nil, p.Next), uint64(len(p.Entries)))
 	for _, l := range p.Entries {

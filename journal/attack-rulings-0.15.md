@@ -25,7 +25,7 @@ A record has one index for all its fields, so that last check also asks in some 
 
 ## Left
 
-- **A lapsed sale in thinned checkpoints.** To date it, a witness would have to store that it cosigned nothing between two retained checkpoints, which is a new stored format. A running monitor raises the alarm, and a recovery still needs a decision on the sale. It stays a [limit](../docs/limits.md#irregular-changes).
+- **A lapsed sale in thinned checkpoints.** To date it, a witness would have to store that it cosigned nothing between two retained checkpoints, which is a new stored format. A running monitor raises the alarm, and a recovery still needs a decision on the sale. It stays a [limit](../docs/limits.md#audit-and-recovery).
 - **Read, and not reproduced: a branch in a hole.** The witnesses vouch for the 10th longest checkpoint that a source *claims* to agree with, and nothing proves that the nine longer ones extend it. A source with false stored hashes, together with a lying witness that lists the branch, may so get a branch among the cuts.
 - **Read, and not reproduced: a false alarm.** If ten witnesses were down from before an honest sale until after its expiry, and the others have thinned that time, a new audit takes the sale for late.
 

@@ -25,7 +25,7 @@ A client that has been away has a `min` that nobody shares. It asks without one,
 0.9.0 had 39% of hits at 5,000 a second, 51% at 28,000, and 60, 58 and 61% at 95,000 to 128,000.
 
 **Those figures flattered it.** That benchmark asks for one address of each record. The target of 60% was set for the load of `bench serve`, in which 55% of lookups are of any address in a record, and 9% of a random range or number.
-`time-reads.sh cache` sends that load beside 2,000 updates a second, with 4 million records. At 5,000 a second, 0.7.0 has 15% of hits and this design 24.2%: see the [figures](../docs/figures.md#reads).
+`time-reads.sh cache` sends that load beside 2,000 updates a second, with 4 million records. At 5,000 a second, 0.7.0 has 15% of hits and this design 24.2%: see the [figures](figures.md#last-measured-on-0110).
 Only 24.3 to 24.4% of those lookups repeat a query within their step, so nothing is left to gain at this step with these URLs.
 
 Offered 150,000 a second, one load and an nginx on ten cores carried 48,000 and 46,000, and the rest came late or timed out. 39.7 and 39.5% were hits. A third run passed its time limit. Which of the two was the limit was not found.

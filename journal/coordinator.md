@@ -89,7 +89,7 @@ To save those, shards would have to fork on their workers, which was not built. 
 `bench recover` runs on the coordinator, with the witnesses and mirrors, which take 43 ports from `--listen` up. You start the workers and the new replicas.
 
 1. Write [the history in parts](#a-history-in-parts), the last on the coordinator. Give each worker a replica's and a mirror's copy, with
-   [every Nth segment](../docs/audit.md#where-the-log-comes-from). One worker needs all five replicas' copies.
+   [every Nth segment](../docs/audit.md#workers). One worker needs all five replicas' copies.
 2. Make the workers', replicas', auditor's and new log keys, and a certificate with `cadastre-drill certs`. Set `SSL_CERT_FILE` everywhere.
 3. On each worker, empty the page cache and start `cadastre worker`.
 4. Run the command below. It writes `D/run/trust`, and waits.
@@ -115,4 +115,4 @@ cadastre-drill generate --dir D --join                            # on every mac
 
 Every machine then has the same trust file, witnesses and `expected.json`, and its own part of each copy. Give a recovery both a replica's and a mirror's copy from each
 machine, since the replicas' are damaged. Only the last part has `expected.state`, so run `bench recover` there.
-`rewrite`, `no-good-copy`, `every-chunk-damaged` and the attacks in the last three rows of [their table](../docs/drill.md#attacks) cannot be written in parts.
+`rewrite`, `no-good-copy`, `every-chunk-damaged` and the attacks in the last three rows of [their table](../docs/drill.md#measuring) cannot be written in parts.

@@ -1,7 +1,7 @@
 # Counting the registrar's and the holder's keys in a replay
 
 **The problem.** Releases 0.8.0 and 0.9.0 added checks that only the leader made: the registrar's approval of facts, a holder's demand for two keys, and the pool's threshold and terms.
-Two expected-failure tests showed that the log key got round them unseen. We went through every refusal of admission. Each is now irregular, or has its reason in [the manual](../docs/ruling.md#what-is-not-listed).
+Two expected-failure tests showed that the log key got round them unseen. We went through every refusal of admission. Each is now irregular, or has its reason in [the manual](../docs/ruling.md#irregular-changes).
 
 ## The gate
 

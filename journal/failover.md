@@ -86,7 +86,7 @@ In the chosen one, the earlier round is escrowed and so can have no rival. No me
   So that is done only if a quorum of mirrors has cosigned the later round and lacks the note. A first try went by the replica's own open rounds, which it does not have without a majority.
 
 Overlap was also forced on every round, for the replica's tests, the fault tests of a round and the outside recorder. That struck at each step of a round, and found no violation in 127,963 operations.
-With 0.8.0 among the nodes, it found none in 65,392. The gains were [measured](../docs/figures.md#five-replicas) only together. By arithmetic, the overlap gives 260 ms, and makes a missed round cost 370 ms in place of 630.
+With 0.8.0 among the nodes, it found none in 65,392. The gains were [measured](../docs/figures.md#serving) only together. By arithmetic, the overlap gives 260 ms, and makes a missed round cost 370 ms in place of 630.
 
 The run of 1.74 s was not traced. On the shared machine, at a load average of 55 to 80, 14 losses of power took 1.36 to 1.95 s, and one 2.56 s with some updates not saved. In the slow ones that were read, resent writes
 reached the new leader after its first seal, and so paid P again, or the election took 370 to 440 ms. A starved machine still uses up any margin.

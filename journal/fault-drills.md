@@ -392,7 +392,7 @@ of 18 to 54. Each run is judged against every promise.
 The replies include 1,700 final refusals. After the upgrade, `cadastre verify --log` recomputed the last
 certificate from a mirror and the founding trust file alone.
 
-Two [storms](../docs/promises.md#storms) struck each of the 16 attacks, on histories of 1.1 million changes with 2 to 5 workers.
+Two [storms](../docs/drill.md#bench-recover) struck each of the 16 attacks, on histories of 1.1 million changes with 2 to 5 workers.
 They dealt 212 faults, and nothing differed from what was planted.
 
 **On ten two-core virtual machines**, once. Five ran a replica each,
@@ -615,7 +615,7 @@ One that restarted under an alarm fed routers the state at the alarm until it ha
 So a false alarm that a later recovery cleared, or a held follower that answered nothing, passed. It now demands answers under an alarm at the forged entry, and no alarm otherwise.
 `time-failover.sh` now sends for as little as 1.4 s after a kill, in place of 3.4 s, so it could miss a later stall.
 
-**The last runs**, at 60d2164a, are in [promises](../docs/promises.md#results). Each of two overloads without a fault left one conflicting change unknown, and none of the flood's.
+**The last runs**, at 60d2164a, are in [promises](../docs/promises.md#the-faults). Each of two overloads without a fault left one conflicting change unknown, and none of the flood's.
 One came with an election, and the other with missed heartbeats, whose cause was not established. That is open.
 
 **A second model read the recorder's changes.** The later robbery and the proxies were the test's faults, though nothing shows that run 4's outage of 30 s is fixed. Two changes eased it.

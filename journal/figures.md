@@ -189,7 +189,7 @@ These use a registry recovered from `cadastre-drill generate`, and restarted wit
 |---|---|---|---|
 | `history` of a record: the median of 15 drawn evenly (`--record-factor 10 --seed 9`) | 30 million | 0.12, 0.14, 0.17 | 0.44, 0.53, 0.60 |
 | `history --all` of one of those, 593 entries | 30 million | 2.3, 2.2, 2.8 | 12.5, 12.6, 14.1 |
-| `history` of a quiet block, straight after a recovery, with no [index](../docs/reading.md#the-index) yet | 30 million | 20 | |
+| `history` of a quiet block, straight after a recovery, with no [index](../internal/node/server/logindex/doc.go) yet | 30 million | 20 | |
 | `history --limit 50000` of a very busy record (`--attack one-record`) | 20 million | 5.6, 6.4, 5.8; 55 MiB | 8.8, 8.8, 10.1; 284 MiB |
 | `history --limit 300000` of its holder | 20 million | 43; 56 MiB | |
 | `explain` a change; a holder; a resource, which reads the whole log | 30 million | 0.2; 1.2; 4.5 | |
@@ -703,7 +703,7 @@ The scenes of `time-writes.sh` followed each other on one cluster for each relea
 | 60 million changes, `--workers 12 --worker-cores 2` | 12.1, 7.6, 7.3 | 15.0, 7.6, 8.4 |
 | With `--ruling-reach 90` | 18.3, 11.4, 12.1 | |
 | Those two on two cores alone | 81.7; 85.0 | |
-| 600 million on 32 [separate machines](../docs/drill.md#on-separate-machines) of 8 cores | 19.3, 19.9, 20.8 | 25.4, 25.2, 24.7 |
+| 600 million on 32 [separate machines](coordinator.md#repeating-the-run-on-separate-machines) of 8 cores | 19.3, 19.9, 20.8 | 25.4, 25.2, 24.7 |
 | With one of them killed | 22.9 | 25.7 |
 
 The host stalled in the first round of [60 million](workers-under-a-ruling.md#result). The [separate machines](coordinator.md) differ in speed, and their tunnels use their cores.
@@ -733,7 +733,7 @@ These are three runs of a9099a78, in turn with 0.7.0. `internal/drill/time-write
 | No fault | 1.08, 1.04, 1.06 | 0.57, 0.57, 0.57 |
 | The leader is killed | 1.34, 1.18, 1.29 | 0.99, 0.95, 1.67 |
 | It is frozen | 1.48, 1.33, 1.49 | 2.00, 1.66, 1.88 |
-| Its [site](../docs/drill.md#with-faults) is frozen for 3 s | 1.33, 1.50, 1.29 | 1.39, 1.48, 1.43 |
+| Its [site](../docs/drill.md#load) is frozen for 3 s | 1.33, 1.50, 1.29 | 1.39, 1.48, 1.43 |
 | That loses its power, and returns | 1.32, 1.48, 1.40 | 2.31, 1.97, 2.21 |
 
 `internal/drill/time-reads.sh` describes each mode. These are three runs of c301d2fb in turn, with a million records, or 4 million for `cache`.
@@ -761,3 +761,94 @@ To keep the load itself out of the figures:
 - Give the load three times the replicas' cores, since verifying a proof costs more than making one. If `cores.load` passes three quarters of those, the tail is the load's own.
 - Put `$TMPDIR` on a quick disk. A client syncs each new checkpoint there before it uses an answer.
 - Expect a slow first second. Connections are opened after the clock starts.
+
+## Last measured on 0.11.0
+
+These left the figures page when it came to hold only the present release.
+
+### The whole incident
+
+```sh
+cadastre-drill generate --dir D --changes 200000000 --records 20000000 --holders 120000 --attack stolen-keys
+cadastre-drill bench incident --dir D --link-copies --homes A,B,C,E --trustee-machine 4:12:2GB
+```
+
+This [includes](../docs/drill.md#bench-incident) every download and three trustees' checks. One copy of the log, L, is 25.9 GB, which takes the slowest cold trustee 34.6 minutes. None of the 5,476 verdicts was wrong.
+
+| | Cold |
+|---|---|
+| To the first update | 40.3 min |
+| Writes stopped | 7.7 s |
+| Pulled: operator; each trustee | 1.01 L; 1.01 to 1.06 L |
+| Of that, after the fence | 4.1 MB; 1.7 MB |
+| Peak memory: operator; trustee | 16.4 GiB; 10.8 GiB |
+| Peak disk: operator; trustee | 41 GB; 14 GB |
+
+An unaffected member's `watch` pulled 0.2 MB, and the new replica peaked at 9.3 GiB.
+
+That is one run, of 64d25a07. The operator and two trustees kept their files in memory, so slower disks will add time. No entry was added while the parties waited.
+The operator now also [downloads the documents](fewer-shortcuts.md#the-price), 295 MB here, in each audit and once writes have resumed.
+The [journal](incident-benchmark.md#at-full-size) has the failed runs, and earlier releases at a twentieth of the size.
+
+### Recovery against 0.7.0
+
+Both releases ran in turn without AVX-512, on one history. The first table is from an [overloaded host](cache-misses.md#outcome).
+
+```sh
+cadastre-drill generate --dir D --changes 100000000 --rules 4
+cadastre-drill bench recover --dir D
+```
+
+| 100 million changes, cold, to the first update | Seconds | Peak memory, in GiB |
+|---|---|---|
+| 0.7.0 | 16.6, 19.1, 21.3, 12.6, 13.9 | 4.0 to 4.2 |
+| 0.11.0 at 266c03d3 | 17.3, 12.8, 18.0, 12.3, 10.7 | 3.7 to 4.0 |
+
+| d055112e, on its own history | Seconds | Peak GiB |
+|---|---|---|
+| No ruling | 10.9, 10.0, 10.7 | 3.7 to 3.9 |
+| `--ruling-reach 4` | 13.5, 12.3, 12.8 | 4.3 to 4.5 |
+| `--ruling-reach 90` | 14.3, 14.0, 13.5 | 5.4 to 5.5 |
+| The step of `--try-ruling --ruling-reach 4` alone | 2.5, 2.7, 2.7 | |
+
+[These runs](../docs/drill.md#bench-recover) check every signature, read local disks, and leave out the trustees' own checks. The next history adds `--records 5000000 --holders 30000`, and ran under `taskset`.
+
+| 50 million changes on 8 cores | Seconds | Peak GiB |
+|---|---|---|
+| 0.7.0 | 40.5, 44.0, 43.2 | 8.8 |
+| 0.11.0 at c1afb530 | 31.5, 27.0, 28.8 | 3.37, 3.46, 3.41 |
+
+Under a ruling, `recover` audits before it fences, so writes stopped for 1.3 to 1.6 s. With no room for the [own copy](../docs/audit.md#the-directorys-own-copy) it was 3.3 s, which grows with the log.
+
+### Five replicas
+
+These are three runs of a9099a78. `internal/drill/time-writes.sh D "peak disk overload" OLD NEW` has 4 million records, and 12 of 40 witnesses down.
+
+| | |
+|---|---|
+| The peak, at c46f966f: updates' p50; p99, in ms | 144, 151, 154; 245, 281, 266 |
+| 0.14.0, in turn with those | 195, 167, 151; 602, 295, 259 |
+| A replica's disk writes, in bytes a change | 636, 668, 712 |
+| Single updates on 10 cores: thousands saved a second, of 18 | 12.8, 14.8, 14.9, none unknown |
+| Of 36 | 12.9, 13.5, 15.0, none unknown |
+
+### Reads
+
+`internal/drill/time-reads.sh` describes each mode. These are three runs of c301d2fb, with a million records, or 4 million for `cache`.
+
+| Mode | Result |
+|---|---|
+| `lookups`: thousands a second, 8 cores | 479, 486, 464 |
+| The replica's µs at 200,000 | 21.0, 21.2, 21.1 |
+| The client's µs, [five replicas](client.md#bursts) | 39, 34, 39 |
+| `cache`: nginx's [hits](caching.md) at 5,000, % | 24.2, 24.2, 24.3 |
+| `lagging` at 77188069: MB received | 63, 63, 63 |
+
+| `followers` at 72f8cfba, ms | None | 20 apart | 20 on the cluster's cores and disk |
+|---|---|---|---|
+| Updates' p99 | 252, 252, 253 | 258, 258, 262 | 459, 481, 762 |
+| Lag, p99 | | 174, 141, 118 | 194, 152, 120 |
+
+### A replica's state
+
+A generated record [takes](state-trie.md#smaller-packs) 434 bytes of memory.

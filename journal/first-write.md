@@ -27,7 +27,7 @@ These are single runs, or two, on 30 million changes.
 **The shard for AS numbers was kept, with 12 shards in all,** since each shard has its own copy of the holdings. It begins at 25 cores, or 17 for a replay that checks few signatures.
 Fewer cores share out their records as before. A history with no AS numbers leaves that shard idle, and has as many others as it had, up to the limit of 16. Workers share records out by the same function, so their protocol has a new version.
 
-[In turn with 0.14.0](../docs/figures.md#recovery-against-0140) the medians give 0.94, but the three pairs give 0.98, 0.92 and 0.99. So the aim is not shown to be met. Twelve shards were not timed against 11 or 14 on a quiet host, nor on the slow shapes or on many records.
+[In turn with 0.14.0](../docs/figures.md#a-cold-recovery) the medians give 0.94, but the three pairs give 0.98, 0.92 and 0.99. So the aim is not shown to be met. Twelve shards were not timed against 11 or 14 on a quiet host, nor on the slow shapes or on many records.
 
 ## Wrong guesses
 

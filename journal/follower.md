@@ -56,7 +56,7 @@ Syncing the log every 30 s in place of every second gave no gain that this noise
 ### Apart from the cluster
 
 With 20 followers on the cluster's own 32 cores and disk, 0.9.0 had updates' p99 at 582, 311 and 291 ms, against 239, 254 and 239 with none. That mixes what followers cost the replicas with what they cost the machine.
-So `time-reads.sh followers` keeps the cluster on the same 16 cores throughout. The [figures](../docs/figures.md#reads) have its latencies: 1.02 to 1.04 times with the followers apart, and 1.8 to 3.0 beside it.
+So `time-reads.sh followers` keeps the cluster on the same 16 cores throughout. The [figures](figures.md#last-measured-on-0110) have its latencies: 1.02 to 1.04 times with the followers apart, and 1.8 to 3.0 beside it.
 
 | Cores in use, at 72f8cfba | None | 20 apart |
 |---|---|---|
@@ -75,5 +75,5 @@ While the seals stay false, a further change to the served state with nothing lo
 
 ## On a quiet machine
 
-With 32 otherwise idle cores, [twenty followers lagged under 300 ms](../docs/figures.md#reads), so the second above came from starved cores. Updates' p99 was 1.2 times that with none in two runs, and 2.4 times in one whose host was busy.
+With 32 otherwise idle cores, [twenty followers lagged under 300 ms](figures.md#last-measured-on-0110), so the second above came from starved cores. Updates' p99 was 1.2 times that with none in two runs, and 2.4 times in one whose host was busy.
 The followers shared the replicas' cores and disk. Only separate machines can show what they cost the replicas themselves.

@@ -90,7 +90,7 @@ Prepared parties are 100,000 changes behind, or 11 MB. In the manual's order the
 
 ## At full size
 
-The history has 200 million changes, 20 million records and 120,000 holders, and was written by 0.9.0. L is 25,916 MB. [Figures](../docs/figures.md#the-whole-incident) has the commands.
+The history has 200 million changes, 20 million records and 120,000 holders, and was written by 0.9.0. L is 25,916 MB. [Figures](figures.md#last-measured-on-0110) has the commands.
 The disk had 33 GB left, and four parties needed an estimated 180. So states now [share a reference](shared-states.md), three homes were in memory, and `--link-copies` frees each segment of the operator's copy once it is written.
 
 | Run | Outcome |

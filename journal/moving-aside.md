@@ -47,4 +47,4 @@ Until a registry adopts version 7 of the rules, which converts them, commands st
 
 ## The purpose of the rule
 
-This is of version 6 alone. A command picks a place for an AS set's [edit or page](../docs/routes.md#how-they-are-stored) from a state that may be forged, so the place may in truth be taken. What it held is then moved aside.
+This is of version 6 alone. A command picks a place for an AS set's [edit or page](../docs/spec/routes.md) from a state that may be forged, so the place may in truth be taken. What it held is then moved aside.

@@ -59,7 +59,7 @@ a round took 620 to 700 ms, and the runs show causes and not final figures. "Sit
   The client slept 250 ms, asked one other replica, and only then gave its own 300 ms. If the other was frozen too, that took a second more. It now asks both at once, and a third after 150 ms.
   The change to 250 ms by itself was not seen to gain: by arithmetic it is needed for writes that are sent just after the freeze.
 
-On an idle machine, in turn with 0.7.0, the slowest of 36 runs with a fault took 1.86 s ([figures](../docs/figures.md#five-replicas)). The sum 2D + W + E gives 1.85 for rounds of 625 ms,
+On an idle machine, in turn with 0.7.0, the slowest of 36 runs with a fault took 1.86 s ([figures](../docs/figures.md#serving)). The sum 2D + W + E gives 1.85 for rounds of 625 ms,
 so nothing is left to gain but from E or from overlapping rounds. The margin is 140 ms, which a machine as starved as the one above uses up. With no fault the slowest is 1.3 s, where 0.7.0 has 0.55.
 
 ## The pace

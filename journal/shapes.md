@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 20 million changes several [slow shapes](../docs/drill.md#attacks) took more than 0.7 of 0.3.0's time. A full-size
+At 20 million changes several [slow shapes](../docs/drill.md#measuring) took more than 0.7 of 0.3.0's time. A full-size
 recovery peaked at 11.5 GiB, and a first audit took half as long again as a recovery. Two cores seemed to stand idle for a third of a run.
 
 All figures here are from a Zen 5 virtual machine under a load of 50 to 290, where a timed run got 10 to 28 of the 32 cores.

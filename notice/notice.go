@@ -1,5 +1,5 @@
 // Package notice is what one holder is told after a recovery, in a file that anyone
-// with the trust file can check offline. docs/watching.md describes it.
+// with the trust file can check offline. docs/spec/notices.md describes it.
 //
 // The file holds evidence and no prose. Every statement is worked out from it by
 // Verify, so none can be made that the trustees' signed roots do not bear out.

@@ -1,7 +1,3 @@
-// Package assign keeps a holder's assignments in step with a CSV file.
-//
-// [Parse] reads the file, [Compare] compares it with proven answers, and
-// [Plan.Apply] signs and submits the difference. A dry run is the first two.
 package assign
 
 import (

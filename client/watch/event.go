@@ -35,7 +35,7 @@ type Event struct {
 	//	sold-numbers       the same, at numbers that the holder's keys or the trustees signed away
 	Foreign bool   `json:"foreign,omitempty"`
 	Reason  string `json:"reason,omitempty"`
-	// Confirm is set on every order, and on each of the holder's changes but the everyday ones that docs/watching.md lists, whoever
+	// Confirm is set on every order, and on each of the holder's changes but the everyday ones that the package comment lists, whoever
 	// signed it. Only the holder can tell one that it meant from one by a stolen key, or from an old one that is logged again.
 	Confirm bool `json:"confirm,omitempty"`
 	// Order means that a quorum of the trustees signed it, as the holder's last resort.

@@ -1,13 +1,3 @@
-// Package watch tells a holder of every logged change that concerns it.
-//
-// An intruder on the replicas can get a forged change cosigned, but only once
-// the mirrors hold it. So a member who reads every entry from a mirror, and
-// hashes them all into a fully cosigned checkpoint, cannot be kept from seeing
-// it. Watching judges nothing: it shows who signed, and the member knows whether
-// that was them. Of a base that the trustees vouched for, it need read only its own entries: see Basis.
-//
-// What a watch reports is a function of the log and of its
-// Position. The feed supplies proven entries and verdicts, and a filter marks them.
 package watch
 
 import (

@@ -1,7 +1,7 @@
 // A small verifying client for one replica and one epoch, using only Node's
 // standard library. It starts from the newest checkpoint that it has kept on
 // disk, it does not tell how old that is, and it makes one call at a time.
-// docs/api.md lists what a full client adds.
+// The comment of the Go package client lists what a full client adds.
 import { need, sha256, signChange } from './change.mjs';
 import { base64, checkCheckpoint, checkConsistency, checkInclusion } from './log.mjs';
 import { Memory } from './memory.mjs';

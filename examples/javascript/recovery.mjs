@@ -1,4 +1,4 @@
-// Proves what the latest recovery made of a logged change, as docs/reading.md
+// Proves what the latest recovery made of a logged change, as docs/spec/answers.md
 // specifies it. Being in the log is not enough: a recovery may have set it aside.
 import { hex, join, list, need, number, range, sha256, uint } from './change.mjs';
 import { checkInclusion } from './log.mjs';

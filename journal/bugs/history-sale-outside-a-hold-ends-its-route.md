@@ -12,4 +12,4 @@
 
 **Cost.** A hold on one address stops every sale within a route that covers it. While anything is held, a transfer takes two more lookups. `reconcile` of an earlier release learns of such a refusal only when it sends the sale.
 
-**Left.** Before version 7, selling the addresses that hold a set's pages harms that set, [held or not](../../docs/routes.md#sets-before-version-7).
+**Left.** Before version 7, selling the addresses that hold a set's pages harms that set, [held or not](../../docs/spec/routes.md#sets-before-version-7).

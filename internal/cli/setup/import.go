@@ -23,7 +23,35 @@ func importCommand() *cobra.Command {
 		Long: `Read delegated-extended files and RPSL dumps, plain or gzipped, check them against
 each other, and write one manifest for "cadastre init --import". Data is imported
 only at the founding. If anything conflicts, nothing is written. The same goes for
-data that would be lost, and for fields that are not known to be public, until a flag names them.`,
+data that would be lost, and for fields that are not known to be public, until a flag names them.
+
+What each --accept-loss agrees to:
+
+  CLASS               leave out a class that is not kept, such as mntner; or route, route6, domain
+                      or as-set
+  other-classes       all the classes that are not kept, and routing
+  routing             leave out routes, domains and AS sets that are malformed, or in no one
+                      holder's numbers
+  routing-attributes  keep those without descr, mnt-by and the like, and without glue addresses
+  invalid-routes      leave out routes marked "rpki-ov-state: invalid", which the feeds would make
+                      valid
+  other-source        leave out routes, domains and sets of a source such as RIPE-NONAUTH, which
+                      their holders may never have seen; --own-source imports them
+  deleted-objects     leave out the objects that IRRd marks as deleted, with *xx
+  bad-values          take values such as "country: UK", which RDAP and WHOIS then show only as
+                      remarks
+  bad-characters      put a blank for a control character, and U+FFFD for a byte that --charset
+                      lacks
+  doubtful-text       read lines in --charset although they look like UTF-8, which that garbles
+  personal-lines      leave out the rare lines of a public field that have an e-mail address, a
+                      phone number or a name; --publish keeps them
+  abuse-contacts      import objects whose abuse-c or mnt-irt leads to no mailbox
+  long-fields         cut a field over 8 KiB, or an object over 48 KiB, at a line's end
+  orphans             leave out objects that lie outside every holding, or across two holders
+  other-holder        believe the delegated file where the dump names another holder
+  incomplete-dump     import a dump that has an error message, or lacks objects for held rows
+  unmarked-end        import a dump with no last line such as "# EOF"; first compare its checksum
+                      with the producer's`,
 		Example: "  cadastre import --dry-run delegated-extended.gz registry.db.gz\n  cadastre import --out import.manifest delegated-extended.gz registry.db.gz",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) (err error) {

@@ -1,13 +1,3 @@
-// Package load measures how a running registry serves.
-//
-// The load is open: every request has a planned time, fixed by the rate alone,
-// and its latency counts from then. A registry that falls behind therefore
-// shows in the percentiles, where a closed loop would only have asked less.
-//
-// Requests go through the public client, which verifies every proof and
-// receipt. A proof shows that an answer follows from a state root, but not that
-// the state is right. So a run first reads the whole registry into a catalog,
-// and compares each answer with that and with the updates saved since.
 package load
 
 import (

@@ -1,13 +1,3 @@
-// Package promises judges a record of what a registry's clients sent and got
-// against the promises in docs/promises.md.
-//
-// It is a second opinion, so it shares little with what it judges: the parsers,
-// the trust chain and the state-proof verifier. It counts cosignatures, hashes the
-// log and replays changes by itself, plainly and slowly.
-//
-// A load works in an arena, a range of numbers that it adds to the pool itself.
-// Who holds what in an arena then follows from the log alone, whatever else the
-// registry contains.
 package promises
 
 import (

@@ -1,10 +1,3 @@
-// Package rehearsal recovers a generated history with the real programs, times
-// it, and compares the outcome with what was planted.
-//
-// Witnesses and mirrors run as processes, on fresh copies of the generated
-// disks, so a history can be recovered any number of times. The clock runs from
-// the start of `cadastre recover` until five new replicas have given a client a
-// verified lookup and saved an update. Everything else is checked afterwards.
 package rehearsal
 
 import (

@@ -125,6 +125,21 @@ func TestEveryPageIsInTheReadme(t *testing.T) {
 	}
 }
 
+// A longer manual goes unread. To make room, remove cases, and never subjects or reasons.
+func TestTheManualAndTheReadmeStayShort(t *testing.T) {
+	const manualLimit, readmeLimit = 45_000, 800
+	words := 0
+	for _, page := range manual(t) {
+		words += len(strings.Fields(read(t, page)))
+	}
+	if words > manualLimit {
+		t.Errorf("docs/ has %d words, over the limit of %d", words, manualLimit)
+	}
+	if words := len(strings.Fields(read(t, root+"/README.md"))); words > readmeLimit {
+		t.Errorf("the README has %d words, over the limit of %d", words, readmeLimit)
+	}
+}
+
 func TestEveryJournalEntryIsInItsIndex(t *testing.T) {
 	index := read(t, root+"/journal/README.md")
 	for _, entry := range journal(t) {

@@ -1,5 +1,5 @@
 // Package dispute is the file in which a holder tells the registry which logged changes it did
-// not make, and which of its keys were stolen. docs/ruling.md specifies it.
+// not make, and which of its keys were stolen. docs/spec/notices.md specifies it.
 //
 // A dispute changes nothing by itself. It is evidence for the trustees' ruling, and package
 // incident/disputes weighs it against the log.

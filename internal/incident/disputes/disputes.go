@@ -1,8 +1,3 @@
-// Package disputes weighs holders' signed disputes against the log, and says what they would add to a ruling.
-//
-// No signature settles who is right. A thief signs with the keys that it stole or added, and a seller can regret a
-// real sale. So this package refuses what the log disproves, holds back what is contested, beyond its signers'
-// powers or harmful if false, and says who signed the rest. The trustees decide.
 package disputes
 
 import (

@@ -10,7 +10,7 @@
 // table's keys. Indexes count log entries from 0, and a span is `{first, end}`, where `end` is the index after the
 // last. Tree roots are in base64; other hashes and keys are in hexadecimal. Names and `says` hold users' own text.
 //
-// By key:
+// Its keys are:
 //
 //   - `version`: 1
 //   - `registry`, `audited_epoch`, `time`: What was audited, and when
@@ -128,8 +128,6 @@
 //
 // # A source
 //
-// By key:
-//
 //   - `name`, `size`, `error`: As given; the entries that it claims; why it could not be opened
 //   - `agreed`: How many leading entries of its history are proven true
 //   - `exact`: The next entry, if it has one, is proven not to be in the head. Otherwise more may agree: `agreed`
@@ -155,8 +153,6 @@
 // if that chunk was read. What a seed leaves to other copies is not damage.
 //
 // # A change
-//
-// By key:
 //
 //   - `index`, `id`: Its place, in the head or else in the first of its `sources`, and its identity
 //   - `class`, `fault`, `skipped`, `relied_on`: Its verdict (docs/spec/rules.md)

@@ -1,8 +1,3 @@
-// Package leads follows a thief through what still stands. It starts from the forgeries and the ruling
-// so far, and finds the holders that gained, the valid transfers to them, the keys that signed those,
-// and whom to ask about each.
-//
-// A lead is never a verdict. A stolen key signs like its owner, and an honest member can deal with a thief.
 package leads
 
 import (

@@ -56,7 +56,7 @@
 //
 // No call is authenticated, since every request that changes anything is signed.
 //
-// By status:
+// The statuses mean:
 //
 //   - 400, 403, 404, 422: As in tlog-witness. 403 also for a statement that does not verify, and in an epoch that
 //     lists the key as a mirror's. After 404, send the epoch's record.
@@ -180,7 +180,7 @@
 // An audit keeps each witness's rows, about 3.6 MB after six years, and a trustee only those from its base on.
 // Rows that the head does not contain date nothing.
 //
-// By bound:
+// The bounds are:
 //
 //   - An entry was logged before: the 10th earliest of the witnesses' first times on it, since 9 may lie
 //   - It was saved after: the time until which 25 witnesses had not cosigned it

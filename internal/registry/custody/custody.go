@@ -1,5 +1,3 @@
-// Package custody drafts the changes that begin and end a custody: the trustees'
-// orders that appoint a custodian, and a member's claim. docs/moving-in.md has the steps.
 package custody
 
 import (

@@ -1,11 +1,3 @@
-// Package exporter writes the registry for other systems: whole, as a
-// delegated-extended file or an RPSL dump, or as the differences since a
-// checkpoint. docs/import-export.md has the formats.
-//
-// Downstream systems check no proofs, so an export takes nobody's word for the
-// state. It replays the witnessed log, and refuses if the result is not the
-// state that the log seals. Holders write their own fields, so no field is
-// trusted to say who holds what, or to be fit for a column.
 package exporter
 
 import (

@@ -1,7 +1,3 @@
-// Package feeds writes the routes and delegations of a state in the forms that RTR servers,
-// validators and name servers read, once or continuously. docs/routes.md has the formats.
-//
-// Every byte is written from parsed values, so no holder's text reaches a file as it was typed.
 package feeds
 
 import (

@@ -7,7 +7,7 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// These fields say how a holder stands with the registry. Admission guards each of them; docs/moving-in.md says how.
+// These fields say how a holder stands with the registry. Admission guards each of them; package custody says how.
 const (
 	// Custody marks a holder for which the registry's custodian signs. Its value comes from CustodyMark.
 	Custody = "custody"

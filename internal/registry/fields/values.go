@@ -1,9 +1,3 @@
-// Package fields says what the registry knows of a public field by its name: which
-// values fit its standard, whether it is meant for publication, and whether it is
-// the registry's fact. Admission, the commands, a sync and an import all ask here.
-//
-// None of this is validity. A log may hold any value under any name, so whoever
-// gives a stored value a meaning asks [Valid] first.
 package fields
 
 import (

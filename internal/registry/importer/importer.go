@@ -1,15 +1,3 @@
-// Package importer turns the files that registries publish into the manifest
-// with which a registry is founded.
-//
-// A delegated-extended file says who holds what: each row becomes a holding
-// and that holding's own record. An RPSL dump describes the numbers: an object
-// with a holding's exact range joins its own record, and one inside a holding
-// becomes an assignment. Where no row speaks, the outermost object that names
-// an organisation is the holding.
-//
-// All files are read and checked against each other before anything is
-// produced, so an import is whole or refused. docs/import-export.md has the
-// rules.
 package importer
 
 import (

@@ -1,9 +1,3 @@
-// Package reconcile works out the changes that make a registry's custodial holders,
-// and its pool, agree with a later dump of the database that it was founded from.
-//
-// Each change is tried on a copy of the state by the leader's own rules, so a dry run
-// is exact. Nothing is remembered between runs: whatever an interrupted one left
-// undone is still a difference. docs/moving-in.md has the rules.
 package reconcile
 
 import (

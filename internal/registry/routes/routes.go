@@ -1,5 +1,5 @@
 // Package routes is the form of what holders sign about routing: route origins, providers,
-// AS sets and reverse delegations. docs/routes.md is the specification.
+// AS sets and reverse delegations. docs/spec/routes.md is the specification.
 //
 // Each is a field of the record of kind holding that is named for its prefix or AS number. Every
 // transfer drops such records, so the rules of validity already end a route when its prefix changes hands.

@@ -15,7 +15,7 @@
 // big-endian, `uvarint` and `varint` are as in Go's `encoding/binary`, and hashes are those of RFC 6962. A node at
 // level L covers 2^L entries.
 //
-// By path:
+// It has these files:
 //
 //   - `archive`: The stamp `cadastre archive 1`. Replicas up to 0.14.0 wrote `cadastre archive 4` for the same
 //     layout, which is still read.
@@ -115,7 +115,7 @@
 // the column itself. Neither the total nor the sum of the columns' lengths may exceed 32 times the block's size
 // plus 131,072.
 //
-// By column:
+// The columns hold:
 //
 //   - `kind`: One byte for each step below.
 //   - `stamp`: Two `varint`s a change.
@@ -230,7 +230,7 @@
 //
 // Replicas and mirrors serve their archives alike.
 //
-// By get:
+// These are the GET requests:
 //
 //   - `/log/checkpoint`, `/log/tile/...`: tlog-tiles (https://c2sp.org/tlog-tiles), with partial tiles of any
 //     width. Entry bundles come in Zstandard or gzip if the client accepts it. Inside holes, hashes are zero and

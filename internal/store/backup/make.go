@@ -1,10 +1,3 @@
-// Package backup makes and checks signed copies of a running node's archive.
-//
-// A backup is an archive that ends at a fully cosigned checkpoint, so it also
-// serves as a seed and as a source for an audit. Its manifest lists every file
-// and is signed by a registrar key. That signature says who made the copy and
-// no more, since a thief of the key can sign a rewritten one. What proves the
-// history is the checkpoint, so Check hashes every entry against it.
 package backup
 
 import (

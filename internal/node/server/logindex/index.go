@@ -1,11 +1,3 @@
-// Package logindex finds the log entries that concern some numbers or a holder.
-//
-// It keeps one small filter for each whole chunk of the log, which says what
-// the chunk may name. A search goes backwards and reads only the chunks that
-// pass. For those, a fine filter says the same of each block, so that an entry
-// that is found costs about one block. Filters are derived and never believed
-// beyond their checksum and their chunk's hash: one that is absent or damaged
-// costs time, and is built again. Where a replica has none yet, it asks the mirrors.
 package logindex
 
 import (

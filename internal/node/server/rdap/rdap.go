@@ -1,9 +1,3 @@
-// Package rdap answers RDAP queries for networks, AS numbers and entities
-// (RFC 7480, 9082 and 9083, and the NRO RDAP profile with cidr0).
-//
-// Every response ends with the members cadastre0_checkpoint and cadastre0_proof.
-// It is a pure function of its URL and a [reading.Reading], so [Verify] checks a
-// saved response by writing it again.
 package rdap
 
 import (

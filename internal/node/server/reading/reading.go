@@ -9,7 +9,7 @@
 //
 // The proof has two parts. The [Head] is the same for every answer at one
 // checkpoint, and is packed once. The rest is the request and its state proofs.
-// docs/reading.md gives the bytes.
+// docs/spec/answers.md gives the bytes.
 package reading
 
 import (

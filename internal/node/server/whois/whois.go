@@ -1,8 +1,3 @@
-// Package whois answers WHOIS queries (RFC 3912) with the RIPE database's
-// everyday flags, in RPSL.
-//
-// Every answer ends with its proof, in comments. It is a pure function of its
-// query and a [reading.Reading], so [Verify] checks a saved one by writing it again.
 package whois
 
 import (
