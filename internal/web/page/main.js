@@ -9,7 +9,14 @@
 import { watchForBanners } from "./shell/banners.js";
 import { showIdentity } from "./shell/identity.js";
 import { startRouter } from "./shell/router.js";
+import { heading } from "./ui/blocks.js";
+import { fill, part } from "./ui/dom.js";
 
-startRouter();
-watchForBanners();
-void showIdentity();
+// Another site could cover a review with its own words. A static host may send no header against that.
+if (top === self) {
+  startRouter();
+  watchForBanners();
+  void showIdentity();
+} else {
+  fill(part("screen"), heading("This page does not work inside another", "Open it in a tab of its own."));
+}

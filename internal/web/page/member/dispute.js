@@ -1,7 +1,7 @@
 // Gathers which changes the member disowns, and which keys it says were stolen.
 
 import { call } from "../bridge.js";
-import { card, hint } from "../ui/blocks.js";
+import { card, code, hint } from "../ui/blocks.js";
 import { el, fill } from "../ui/dom.js";
 import { checkbox, group, linesField, textField } from "../ui/forms.js";
 import { draftForm } from "./drafting.js";
@@ -31,7 +31,7 @@ export function disputing(holder, entries, marked) {
     );
     const boxes = Array.from(first, ([key, from]) => ({
       theft: { key, from },
-      ...checkbox(`${key} was stolen`, { checked: ticked.includes(key), help: `This disowns all that it signed from entry ${from} on.` }),
+      ...checkbox([code(key), " was stolen"], { checked: ticked.includes(key), help: `This disowns all that it signed from entry ${from} on.` }),
     }));
     suspects = boxes;
     fill(

@@ -3,7 +3,7 @@
 import { call } from "../bridge.js";
 import { disputing } from "../member/dispute.js";
 import { holderChooser, myHolder } from "../member/holder.js";
-import { card, facts, folded, heading, hint, list, notice, p, quoted, row } from "../ui/blocks.js";
+import { card, facts, folded, heading, hint, list, notice, p, row, subject } from "../ui/blocks.js";
 import { el, fill, moveTo } from "../ui/dom.js";
 import { action, button } from "../ui/forms.js";
 import { buttonLink } from "../ui/links.js";
@@ -34,12 +34,8 @@ async function start(request, signal) {
   const goOn = () => (fill(place, read()), moveTo(place));
   fill(place, costly ? notice("info", "This is a long read", p(says), row(button("Read it", goOn, { className: "primary" }))) : read());
   const since = request.everything || !confirmed ? "All that ever concerned it" : ["Since you confirmed, on ", moment(confirmed)];
-  return [
-    el("div", "summary", el("h2", "", quoted(holder.name)), p(since)),
-    place,
-    confirmed &&
-      (request.everything ? buttonLink("Show only what is new", "changes") : buttonLink("Show everything", "changes", { all: "1" })),
-  ];
+  const other = request.everything ? buttonLink("Show only what is new", "changes") : buttonLink("Show everything", "changes", { all: "1" });
+  return [subject(holder.name, since, confirmed && other), place];
 }
 
 /** @param {Changes} changes */

@@ -1,7 +1,7 @@
 // Who holds some numbers, and what a holder has.
 
 import { call } from "../bridge.js";
-import { card, code, facts, heading, hint, p, row } from "../ui/blocks.js";
+import { card, code, facts, heading, hint, row, subject } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
 import { save } from "../ui/files.js";
 import { action } from "../ui/forms.js";
@@ -66,12 +66,11 @@ async function answer(query, signal) {
     receipt && action({ label: "Save this answer with its proof", doing: "Saving", act: () => save(receipt.name, receipt.data) });
   return [
     await ownWarnings(found.warnings),
-    el("div", "summary", el("h2", "", title), p(summary)),
+    subject(title, summary, history && buttonLink("History", "history", { q: history })),
     proofView(proof, saver),
     answerView(found),
     row(
       next && buttonLink("Next page", "lookup", { q: next }),
-      history && buttonLink("History", "history", { q: history }),
       links.map(({ label, query }) => buttonLink(label, "lookup", { q: query })),
     ),
   ];

@@ -5,8 +5,7 @@ import { draftButtons, draftForm, keyNeeded } from "../member/drafting.js";
 import { fieldsEditor } from "../member/fields.js";
 import { holderChooser, lookUpMine, myHolder } from "../member/holder.js";
 import { openKey } from "../member/key.js";
-import { badge, card, code, folded, heading, hint, notice, p, quoted, row, table } from "../ui/blocks.js";
-import { el } from "../ui/dom.js";
+import { badge, card, code, folded, heading, hint, notice, p, row, subject, table } from "../ui/blocks.js";
 import { button, oneOf, textField } from "../ui/forms.js";
 import { buttonLink, link, redraw } from "../ui/links.js";
 import { later } from "../ui/work.js";
@@ -25,7 +24,7 @@ export const mine = (parameter, signal) => {
     const page = parameter("page");
     return [
       await ownWarnings(answer.warnings),
-      el("div", "summary", el("h2", "", quoted(holder.party.name)), p(answer.summary)),
+      subject(holder.party.name, answer.summary, buttonLink("What has changed", "changes")),
       standing(holder),
       numbersCard(page ? await call("lookup", { query: page }, { signal }) : answer),
       contactsCard(holder),

@@ -18,6 +18,7 @@ import { heading } from "../ui/blocks.js";
 import { el, fill, moveTo, part } from "../ui/dom.js";
 import { icon } from "../ui/icons.js";
 import { here, link } from "../ui/links.js";
+import { failure } from "../ui/work.js";
 
 /** @import { IconName } from "../ui/icons.js" */
 /** @import { Screen } from "../ui/links.js" */
@@ -76,10 +77,15 @@ function draw() {
   const { screen, parameters } = here();
   const [drawScreen, under] = screens.get(screen) ?? [missing, ""];
   drawMenu(under);
-  fill(
-    part("screen"),
-    drawScreen((name) => parameters.get(name) ?? "", leaving.signal),
-  );
+  try {
+    fill(
+      part("screen"),
+      drawScreen((name) => parameters.get(name) ?? "", leaving.signal),
+    );
+  } catch (error) {
+    // As when the browser denies this page its storage.
+    fill(part("screen"), heading("This screen cannot be shown"), failure(error));
+  }
   document.title = `${document.querySelector("h1")?.textContent} – Cadastre`;
 }
 

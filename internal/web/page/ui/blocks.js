@@ -16,6 +16,16 @@ export function heading(title, purpose) {
 }
 
 /**
+ * What the rest of a screen is about, with the ways on from it.
+ * @param {string} title
+ * @param {Content} says
+ * @param {Content[]} ways
+ */
+export function subject(title, says, ...ways) {
+  return el("div", "summary", el("div", "", el("h2", "", quoted(title)), p(says)), row(...ways));
+}
+
+/**
  * @param {Content} title
  * @param {Content[]} content
  */

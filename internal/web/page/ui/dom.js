@@ -38,8 +38,8 @@ export function fill(element, ...content) {
   element.replaceChildren(nodes);
 }
 
-// Characters that are not drawn, or that reorder their neighbours. The two joiners stay, since Persian and Indic words need them.
-const unseen = /(?![\t\n\u200c\u200d])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu;
+// Characters that are not drawn, or that reorder their neighbours. The joiners stay, since Persian and Indic words need them.
+const unseen = /(?![\t\n\u200c\u200d])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}]/gu;
 
 /**
  * Spells out such characters, so that no name can pass for another, or turn a sentence round.

@@ -8,7 +8,7 @@ import { task } from "./work.js";
 
 /**
  * @template {HTMLInputElement | HTMLTextAreaElement | HTMLSelectElement} Control
- * @param {string} label
+ * @param {Content} label
  * @param {string} help
  * @param {Control} control
  */
@@ -44,7 +44,7 @@ export function fileField(label, { help = "", ...properties } = {}) {
 }
 
 /**
- * @param {string} label
+ * @param {Content} label
  * @param {Properties<"input"> & {help?: string}} [options]
  */
 export function checkbox(label, { help = "", ...properties } = {}) {
