@@ -77,8 +77,6 @@
 // position's holder if the handle is gone, and fails if the handle names another. Earlier releases' positions
 // work, but follow one of 0.6.0 with a `--relist`.
 //
-// By position:
-//
 //   - `EPOCH:ENTRY:HOLDER+NUMBERS=REST`: All that the watch knows. A range with a minus is left out of the
 //     numbers: `+-10.1.5.0/24,…`.
 //   - The same, with `#DIGEST`: A list of over 1,000 ranges, about 50 keys or a few hundred assignments with facts

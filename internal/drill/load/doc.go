@@ -17,8 +17,6 @@
 //
 // The command fails if an answer is wrong, or if no lookup is answered. Refusals are only reported.
 //
-// By key under `--json`:
-//
 //   - `lookups_per_s`, `updates_per_s`: Answered, and saved, over the time that sending took.
 //   - `lookup_p50_ms`, `update_p50_ms`; also `p99`, `p999`, `max`: Time to the outcome, rounded up by less than
 //     1%.

@@ -12,12 +12,9 @@
 // # The check
 //
 // Thirteen clients send lookups, edits, rival sales, repeats and badly signed changes, and a proxy records each
-// replica's own replies. The checker counts cosignatures, hashes the log and replays changes by itself. It shares
-// only the parsers, the trust chain and the state-proof verifier with the product.
+// replica's own replies.
 //
 // Besides each promise itself, it demands these:
-//
-// By :
 //
 //   - P1: A receipt proves the very bytes that were sent, at that index of the final log. Every replica and mirror
 //     gives back the final log, and each sale's evidence. No cosigner signs while its disk fails.

@@ -22,8 +22,6 @@
 // `ALARM`, adds it to `alarms.json`, and stays at the last true seal (or an earlier one, if it was away then)
 // until a recovery, restarts included.
 //
-// By interface:
-//
 //   - `/healthz`: The body `alarm`. The status stays 200, so that load balancers keep it. Page someone on this.
 //
 //   - `/v1/status`: `alarm`, with `kind`, `index` and `reason`
@@ -46,8 +44,6 @@
 //
 // `checked.changes_from` and `checked.seals_from` in its status say from which entry it has checked.
 //
-// By start:
-//
 //   - An empty or damaged directory: Every change from the founding, the newest seal, and each later one.
 //   - The same, during an intrusion: It finds the forgery, and puts a checkpoint from before it together from
 //     those that the cosigners keep (package witness). Or it takes the last that it served itself. Without either
@@ -58,7 +54,7 @@
 //   - A recovery: It compares its own state with the root that the trustees signed. If their ruling voided valid
 //     changes, it starts as if empty, from its own copy of the log.
 //
-// The directory is an archive (package archive) without documents. Give it to an audit as a `--source`. Or stop
+// The directory is an archive without documents. Give it to an audit as a `--source`. Or stop
 // the follower and give it as the `--dir` of `audit`, `trustee check` or `recover`: they download only newer
 // entries, but check the older ones again the first time. Do that only on a machine that you trust.
 // `follower.json` has the format `cadastre follower 1`, and the root and checkpoint of the last two states that it

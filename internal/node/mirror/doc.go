@@ -14,7 +14,7 @@
 //
 // # Files
 //
-// Its directory is an archive (package archive), with these additions:
+// Its directory is an archive, with these additions:
 //
 //   - `cosigner/`: What it cosigned, and the trustees' statements: a witness's directory.
 //   - `witnessed`: A checkpoint that has its witnesses' cosignatures but not its mirrors', from an epoch of the

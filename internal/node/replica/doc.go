@@ -123,8 +123,6 @@
 //
 // An entry's data is a kind, an 8-byte big-endian log size, and a body.
 //
-// By kind:
-//
 //   - 1: A command: the byte 1 and a round, the byte 2 and a fully cosigned checkpoint, or the byte 3 and the
 //     holds in JSON: any pause's keys, `lasting`, `holds`, `replaced` and `edition`.
 //   - 2: A replacement, in JSON: the old key, the new key and address, and the key and signature of the leader

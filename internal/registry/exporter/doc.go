@@ -25,8 +25,6 @@
 //
 // Who holds what comes from the holdings, never from a field. A field that does not fit its column is not used.
 //
-// By in a delegated file:
-//
 //   - The header's serial: The checkpoint's size, plus 10<sup>11</sup> for each epoch after the first, so it never
 //     falls. A comment gives the checkpoint's number.
 //   - The end of its period: The day of the checkpoint's freshest cosignatures

@@ -37,8 +37,6 @@
 // After an error reply, `bgpq4` prints a short filter and exits with status 0. So in these cases the follower
 // closes the connection, which makes `bgpq4` fail, and logs why.
 //
-// By case:
-//
 //   - The follower is behind. Or its checkpoint was cosigned over 10 seconds ago, and no quorum of witnesses shows
 //     that it is still the last.: Keep the last filter, and check the follower's links.
 //   - `-S` or `SOURCE::` names any source but this registry: Name none, or the one that `!s-lc` gives.

@@ -11,8 +11,6 @@
 // other stops the command until `--publish` names it. A program that builds its own operations, for `Client.Do` or
 // the API, publishes whatever it signs.
 //
-// By on:
-//
 //   - anything: `netname`, `as-name`, `descr`, `remarks`, `status`, `country`, `city`, `language`, `geofeed`,
 //     `geoloc`, `origin`, `assignment-size`, `created`, `changed`, `last-modified`, `source`, `org`,
 //     `sponsoring-org`, `parent`, `abuse-mailbox`, `abuse-c`, `admin-c`, `tech-c`, `mnt-by`, `mnt-lower`,
@@ -34,8 +32,6 @@
 // The leader refuses any other value with `bad-value`, unless that object has it already. A line of the first
 // seven rows may end in a `#` comment.
 //
-// By field:
-//
 //   - `country`: A code of ISO 3166-1, or `EU`, `AP`, `XK` or `ZZ`
 //   - `status`: One that a regional registry uses, such as `ASSIGNED PA` or `reassigned`. One line.
 //   - `created`, `last-modified`, `changed`: A date that starts with the year, such as `2024-01-31`, or a time of
@@ -55,8 +51,6 @@
 // # The registry's facts
 //
 // Setting, changing or removing one of these needs the registrar's signature beside the holder's, or an order.
-//
-// By on:
 //
 //   - a holding's own record: `status`, `country`, `created` and the `delegated-` fields. Deleting the record
 //     counts, and so does replacing one that came from a delegated file.

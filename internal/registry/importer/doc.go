@@ -29,8 +29,6 @@
 // date is a day as `YYYYMMDD` or `00000000`. Either may be empty. A file without ids does not say who holds what,
 // and is refused.
 //
-// By field of the record:
-//
 //   - `delegated-registry`, `delegated-country`, `delegated-date`, `delegated-status`: the row's columns
 //   - `delegated-tail`: the columns after the status, if they are anything but the id. `reconcile` may add further
 //     lines.

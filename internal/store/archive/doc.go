@@ -129,8 +129,6 @@
 // `recent` all zero. It adds 1 to `run` before each entry, and works modulo 2^64. docs/spec/entries.md explains
 // the bytes that come out.
 //
-// By kind:
-//
 //   - 0: The entry is absent.
 //   - 1: The entry is sized bytes from `other`. Any entry can be stored so.
 //   - 2: A seal: `02` and 32 bytes from `random`. Then `seen += run`, and `seq` and `run` become 0.

@@ -30,8 +30,6 @@
 // The status is 404 if nothing matches or a handle is shared, 400 for a bad query, 501 for forward domains and
 // searches, 429 past a limit, and 503 while the replica catches up.
 //
-// By member:
-//
 //   - `name`, `type`, `country`: `netname`, `as-name` or `name`; `status`; `country`, each without a trailing
 //     comment
 //   - `events`: The earliest date in `created`; the latest in `last-modified` or `changed`. Dates start with the

@@ -8,8 +8,6 @@
 //
 // A query is one line of at most 1,024 bytes. Answers are RPSL in UTF-8, and end with two blank lines.
 //
-// By flag:
-//
 //   - none: The most specific object that covers the numbers, and its holder. Or the holder with that handle, the
 //     domain of that name, or the AS set. A set is found by its full name, and by the one that it was imported
 //     with. Only a full name is denied with proof.
