@@ -52,13 +52,10 @@ func benchIncidentCommand() *cobra.Command {
 				return err
 			}
 			result, err := rehearsal.RunIncident(cmd.Context(), f.IncidentOptions)
-			if err != nil {
+			if result == nil {
 				return err
 			}
-			if err := output(cmd, result, func(w io.Writer) { describeIncident(w, result) }); err != nil {
-				return err
-			}
-			return differences(result.WrongVerdicts, f.Dir)
+			return errors.Join(err, output(cmd, result, func(w io.Writer) { describeIncident(w, result) }), differences(result.WrongVerdicts, f.Dir))
 		},
 	}
 	flags := cmd.Flags()
@@ -80,8 +77,8 @@ func benchIncidentCommand() *cobra.Command {
 	flags.StringSliceVar(&f.trusteeLinks, "trustee-links", nil,
 		fmt.Sprintf("one `MBIT@ROUND-TRIP` for all trustees, or three with commas (default %v, and %v with --prepared or --board)", coldLinks, narrowLinks))
 	flags.StringVar(&f.memberLink, "member-link", "15@80ms", "the member's `MBIT@ROUND-TRIP`")
-	flags.StringSliceVar(&f.homes, "homes", nil, "`directories` on other disks, with commas, in which the operator and then each trustee in turn work (default: D/run)")
-	flags.BoolVar(&f.LinkCopies, "link-copies", false, "to spare the disk, replace each finished segment of an unbounded copy of the log by a link to the mirrors'")
+	flags.StringSliceVar(&f.homes, "homes", nil, "`directories` on other disks, with commas, for the operator, each trustee in turn, and the sittings (default: D/run)")
+	flags.BoolVar(&f.LinkCopies, "link-copies", false, "to spare the disk, replace each finished segment of a new replica's or an unbounded party's copy of the log by a link to the mirrors'")
 	command.Require(cmd, "dir")
 	return cmd
 }
@@ -107,12 +104,12 @@ func (f *incidentFlags) parseMeans() (err error) {
 		f.Trustees[i] = parse(f.trusteeMachine, links[i%len(links)])
 	}
 	f.board.Sitter = parse(f.trusteeMachine, f.sittingLink)
-	parties := []*rehearsal.Means{&f.Operator, &f.Trustees[0], &f.Trustees[1], &f.Trustees[2]}
+	parties := []*rehearsal.Means{&f.Operator, &f.Trustees[0], &f.Trustees[1], &f.Trustees[2], &f.board.Sitter}
 	if len(f.homes) > len(parties) {
-		return errors.New("--homes takes at most four directories: the operator's, and one for each trustee")
+		return errors.New("--homes takes at most five directories: the operator's, one for each trustee, and one for the sittings")
 	}
 	for i, dir := range f.homes {
-		parties[i].Under, f.board.Sitter.Under = dir, dir
+		parties[i].Under = dir
 	}
 	return err
 }

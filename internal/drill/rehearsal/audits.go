@@ -95,7 +95,7 @@ func keptChunks(dir string) map[uint64]bool {
 
 // inThePast runs the witnesses and mirrors as they were so many changes before the end, until visit returns.
 func (r *run) inThePast(ctx context.Context, changes uint64, visit func(past *run) error) (err error) {
-	past := &run{Options: Options{Dir: history.Dir(r.scratch("past")), Log: r.Log, Binary: r.Binary, Hints: HintsTrue}, expected: r.expected, nodes: r.nodes}
+	past := &run{Options: Options{Dir: history.Dir(r.scratch("past")), Log: r.Log, Binary: r.Binary, Hints: HintsTrue}, expected: r.expected, nodes: r.nodes, copiesNothing: true}
 	defer func() { err = errors.Join(err, past.tearDown(), os.RemoveAll(string(past.Dir))) }()
 	r.Log.Printf("setting up the registry as it was %d changes ago", changes)
 	if err := r.Dir.WritePast(ctx, past.Dir, r.expected, changes); err != nil {

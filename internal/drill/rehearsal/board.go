@@ -49,6 +49,8 @@ type board struct {
 
 	serving *servingRegistry
 	liar    *lyingMirror
+	// sat gets the outcome of the last day's sittings, and is nil if there are none.
+	sat chan error
 	// struck is closed once every fault has happened.
 	struck chan struct{}
 
@@ -135,4 +137,15 @@ func (b *board) finish(ctx context.Context) (err error) {
 	}
 	b.laterBytes, err = in.expectLaterEntries(ctx, edits)
 	return err
+}
+
+// awaitSitting returns once the timed sitting has ended.
+func (b *board) awaitSitting() error {
+	if b.sat == nil {
+		return nil
+	}
+	if err := <-b.sat; err != nil {
+		return fmt.Errorf("the timed sitting: %w", err)
+	}
+	return nil
 }

@@ -34,7 +34,7 @@ func (r *run) checkRoom() error {
 	const bytesPerRecord = 250
 	state, replicas := uint64(r.expected.Census.Records)*bytesPerRecord, uint64(cmp.Or(r.nodes.Replicas, history.Replicas))
 	needed := min(log*replicas, roomToCopy) + state*(replicas+1) + lastReserve
-	if r.Machines.replicasAreRemote() {
+	if r.Machines.replicasAreRemote() || r.copiesNothing {
 		needed = state + lastReserve
 	}
 	if free, err := durable.Free(string(r.Dir)); err == nil && free < needed {

@@ -66,12 +66,7 @@ func (in *incident) watchParties(ctx context.Context) {
 		var each []string
 		for _, p := range in.readers() {
 			if in.options.LinkCopies && p.disk == "" {
-				in.linking.Lock()
-				bytes, err := linkCopies(archive.LogDir(filepath.Join(p.dir(), workdir.CopyDir)), archive.LogDir(in.Dir.Copy(history.Name("mirror", 0))), time.Now().Add(-time.Second))
-				in.linking.Unlock()
-				if linked[p] += bytes; err != nil {
-					in.abort(fmt.Errorf("linking the %s's copy: %w", p.name, err))
-				}
+				linked[p] += in.linkCopy(filepath.Join(p.dir(), workdir.CopyDir))
 			}
 			disk, resident := p.measureDisk(linked[p])
 			each = append(each, fmt.Sprintf("%s %d, %d, %d", p.name, p.link.Pulled()/1e6, resident>>20, disk/1e6))
@@ -80,6 +75,25 @@ func (in *incident) watchParties(ctx context.Context) {
 			in.Log.Printf("MB pulled, MiB of memory, MB on disk: %s", strings.Join(each, "; "))
 		}
 	}
+}
+
+// linkReplicas spares the disk the new replicas' copies of the log, until ctx ends.
+func (in *incident) linkReplicas(ctx context.Context) {
+	for sleep.For(ctx, time.Second) {
+		for _, n := range in.cluster.Replicas {
+			in.linkCopy(n.Dir)
+		}
+	}
+}
+
+func (in *incident) linkCopy(dir string) (freed uint64) {
+	in.linking.Lock()
+	defer in.linking.Unlock()
+	freed, err := linkCopies(archive.LogDir(dir), archive.LogDir(in.Dir.Copy(history.Name("mirror", 0))), time.Now().Add(-time.Second))
+	if err != nil {
+		in.abort(fmt.Errorf("linking the copy in %s: %w", dir, err))
+	}
+	return freed
 }
 
 // linkCopies replaces each full segment that a party wrote before some time by a link to the mirrors', if that

@@ -98,6 +98,7 @@ type incident struct {
 	trustees         []*party
 	attempt          *attempt
 	sheet            *timesheet.Sheet
+	cores            map[string][]int
 	// board is nil unless this is the board's incident.
 	board *board
 	// documentKey is the file of the operator's key, which the mirrors list.
@@ -117,6 +118,7 @@ type incident struct {
 const trusteeKey = "trustee.key"
 
 // RunIncident recovers the history in o.Dir by the runbook. A wrong outcome is in the result, and is no error.
+// An error after the clock has stopped comes with what was measured until then, which may have taken an hour.
 func RunIncident(ctx context.Context, o IncidentOptions) (*IncidentResult, error) {
 	expected, err := o.Dir.Expected()
 	switch {
@@ -132,7 +134,7 @@ func RunIncident(ctx context.Context, o IncidentOptions) (*IncidentResult, error
 		return nil, fmt.Errorf("after the %s attack an audit finds no head: recover this history with bench recover", expected.Attack)
 	}
 	expected.KeepMirrors()
-	r := &run{Options: Options{Dir: o.Dir, Log: o.Log, Binary: o.Binary, Hints: HintsTrue}, expected: expected, result: new(Result)}
+	r := &run{Options: Options{Dir: o.Dir, Log: o.Log, Binary: o.Binary, Hints: HintsTrue}, expected: expected, result: new(Result), copiesNothing: o.LinkCopies}
 	if o.Order == CheckFirst {
 		r.Replicas = ReplicasDelivered
 	}
@@ -154,10 +156,10 @@ func RunIncident(ctx context.Context, o IncidentOptions) (*IncidentResult, error
 		}
 	}
 	generated := expected.Head.Size
-	if err := r.stage(ctx, in.perform); err != nil {
+	if err = r.stage(ctx, in.perform); in.result.Seconds == 0 {
 		return nil, err
 	}
-	return &in.result, in.sumUp(generated)
+	return &in.result, errors.Join(err, in.sumUp(generated))
 }
 
 const operatorKey = "operator"
@@ -170,19 +172,20 @@ func (in *incident) parties() []*party {
 func (in *incident) readers() []*party { return append([]*party{in.operator}, in.trustees...) }
 
 func (in *incident) perform(ctx context.Context) (err error) {
-	if in.board != nil {
-		if err := in.board.setUp(ctx); err != nil {
-			return err
-		}
-	}
-	if err := in.cast(ctx, in.options); err != nil {
-		return err
-	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer in.background.Wait()
 	defer stop(nil)
 	defer func() { err = cmp.Or(context.Cause(ctx), err) }()
 	in.abort = stop
+	in.divideCores()
+	if in.board != nil {
+		if err := in.board.setUp(ctx); err != nil {
+			return err
+		}
+	}
+	if err := in.cast(ctx); err != nil {
+		return err
+	}
 	in.background.Go(func() { in.watchParties(ctx) })
 	if in.options.Prepared {
 		if err := in.prepare(ctx); err != nil {
@@ -197,6 +200,9 @@ func (in *incident) perform(ctx context.Context) (err error) {
 	if err := in.runTheClock(ctx); err != nil {
 		return err
 	}
+	if in.options.LinkCopies {
+		in.background.Go(func() { in.linkReplicas(ctx) })
+	}
 	// The replicas are stopped as soon as may be, since each copies the whole log.
 	afterwards := []step{{name: "watch", do: in.watch}}
 	if in.board != nil {
@@ -210,7 +216,11 @@ func (in *incident) perform(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return in.checkFindings(ctx, in.attempt)
+	if err := in.checkFindings(ctx, in.attempt); err != nil || in.board == nil {
+		return err
+	}
+	in.Log.Printf("%d of %d verdicts are wrong", len(in.wrong), in.run.result.Quarantined)
+	return in.board.awaitSitting()
 }
 
 func (in *incident) runTheClock(ctx context.Context) (err error) {
@@ -231,22 +241,45 @@ func (in *incident) runTheClock(ctx context.Context) (err error) {
 	return nil
 }
 
-// cast gives every party its machine and its keys.
-func (in *incident) cast(ctx context.Context, o IncidentOptions) (err error) {
-	means := slices.Concat([]Means{o.Operator}, o.Trustees[:], []Means{o.Member})
-	names, counts := []string{"operator", "trustee-1", "trustee-2", "trustee-3", "member"}, []int{}
-	for _, m := range means {
-		counts = append(counts, m.Cores)
+// A role is a party's name and what it has.
+type role struct {
+	name string
+	Means
+}
+
+func (in *incident) roles() []role {
+	o := in.options
+	return []role{{"operator", o.Operator}, {"trustee-1", o.Trustees[0]}, {"trustee-2", o.Trustees[1]}, {"trustee-3", o.Trustees[2]}, {"member", o.Member}}
+}
+
+func (in *incident) divideCores() {
+	roles := in.roles()
+	if in.board != nil {
+		roles = append(roles, role{"sitter", in.board.Sitter})
 	}
-	cores, shared := machine.Divide(counts)
-	parties := make([]*party, len(means))
-	for i := range parties {
-		if parties[i], err = in.newParty(names[i], means[i], cores[i]); err != nil {
+	var counts []int
+	for _, r := range roles {
+		counts = append(counts, r.Cores)
+	}
+	shares, shared := machine.Divide(counts)
+	in.cores, in.result.SharedCores = map[string][]int{}, shared
+	for i, r := range roles {
+		in.cores[r.name] = shares[i]
+	}
+}
+
+// cast gives every party its machine and its keys.
+func (in *incident) cast(ctx context.Context) (err error) {
+	var parties []*party
+	for _, r := range in.roles() {
+		p, err := in.newParty(r.name, r.Means, in.cores[r.name])
+		if err != nil {
 			return err
 		}
+		parties = append(parties, p)
 	}
 	in.operator, in.trustees, in.member = parties[0], parties[1:len(parties)-1], parties[len(parties)-1]
-	in.result.SharedCores, in.relays = shared, in.operator.cosigners
+	in.relays = in.operator.cosigners
 	if err := in.announceRelays(ctx); err != nil {
 		return err
 	}
@@ -293,7 +326,7 @@ func (in *incident) follow(ctx context.Context, steps []step) (results []StepRes
 		}
 		began, before := time.Now(), in.pulled()
 		if err := s.do(ctx); err != nil {
-			return nil, fmt.Errorf("in the step %q: %w", s.name, err)
+			return results, fmt.Errorf("in the step %q: %w", s.name, err)
 		}
 		pulled := in.pulled()
 		for name := range pulled {

@@ -10,78 +10,92 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/link"
 	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/incident/sitting"
 	"meridian.example/cadastre/internal/store/basestore"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
 const daysBetweenSittings = 90
 
-// holdSittings has a quorum of trustees sit, with the real commands and from empty directories, before the witnesses and
-// mirrors as they were on each day. All that lasts from one day to the next is what the mirrors were sent.
+// holdSittings has a quorum of trustees sit, with the real commands, before the witnesses and mirrors as they were on each day. All that lasts
+// from one day to the next is a folder of bases, which today's mirrors get. It returns once the timed sitting has begun, which takes as long as the incident.
 func (b *board) holdSittings(ctx context.Context) error {
 	in := b.in
-	kept := in.scratch("bases")
+	kept := basestore.Folder(in.scratch("bases"))
 	for n := b.Sittings; n > 0; n-- {
-		days := n * daysBetweenSittings
-		err := in.inThePast(ctx, in.expected.ChangesIn(days), func(past *run) error {
-			if err := past.giveMirrors(ctx, kept); err != nil {
-				return err
-			}
-			if err := b.sit(ctx, past, days); err != nil {
-				return err
-			}
-			return past.takeFromMirrors(kept)
+		days, held := n*daysBetweenSittings, make(chan struct{})
+		b.sat = make(chan error, 1)
+		in.background.Go(func() {
+			b.sat <- in.inThePast(ctx, in.expected.ChangesIn(days), func(past *run) error {
+				timed, err := b.sit(ctx, past, kept, days)
+				if timed == nil {
+					return err
+				}
+				close(held)
+				return b.timeSitting(ctx, timed)
+			})
 		})
-		if err != nil {
-			return fmt.Errorf("the sitting of %d days ago: %w", days, err)
+		select {
+		case err := <-b.sat:
+			if b.sat <- err; err != nil {
+				return fmt.Errorf("the sitting of %d days ago: %w", days, err)
+			}
+		case <-held:
 		}
 	}
-	return errors.Join(b.findBase(basestore.Folder(kept)), in.giveMirrors(ctx, kept))
+	return in.giveMirrors(ctx, string(kept))
 }
 
-// sit holds one day's sittings. The one that is timed comes last, and so has the most to do: it completes the quorum, and uploads the base.
-func (b *board) sit(ctx context.Context, past *run, daysAgo int) (err error) {
+// sit holds one day's sittings. They take no part in any figure, so they share one replay, which gets all that the machine has.
+// On the last day it returns a trustee who is to sit again for the clock, with the most to do: to complete the quorum, and upload the bases.
+func (b *board) sit(ctx context.Context, past *run, kept basestore.Folder, daysAgo int) (timed *party, _ error) {
 	past.Log.Printf("the trustees sit, %d days ago", daysAgo)
-	timed := daysAgo == daysBetweenSittings
-	// The others take no part in any figure, so they get all that the machine has.
-	quick := Means{Computer{runtime.NumCPU(), memory.Allowed() / (history.TrusteeQuorum + 1), "1GB"}, link.Shape{Mbit: 1000}, b.Sitter.Under}
-	sitters := make([]*party, history.TrusteeQuorum)
-	for i := range sitters {
-		means := quick
-		if timed && i == len(sitters)-1 {
-			means = b.Sitter
+	all, _ := machine.Divide([]int{runtime.NumCPU()})
+	means := Means{Computer{runtime.NumCPU(), b.Sitter.Memory, "1GB"}, link.Shape{Mbit: 1000}, b.Sitter.Under}
+	p, err := b.newSitter(past, fmt.Sprint("sitters-", daysAgo, "-days-ago"), means, all[0])
+	if err != nil {
+		return nil, err
+	}
+	keys, isLast := past.cluster.Keys.Trustees[:history.TrusteeQuorum], daysAgo == daysBetweenSittings
+	for i, key := range keys {
+		if isLast && i == len(keys)-1 {
+			if err := past.giveMirrors(ctx, string(kept)); err != nil {
+				return nil, err
+			}
 		}
-		cores, _ := machine.Divide([]int{means.Cores})
-		if sitters[i], err = past.newParty(fmt.Sprint("sitter-", i+1), means, cores[0]); err != nil {
-			return err
-		}
-		log := b.in.scratch("logs", fmt.Sprintf("sitter-%d.%d-days-ago.log", i+1, daysAgo)) // the past is removed
-		if err := errors.Join(sitters[i].logTo(log), sitters[i].receive(past.cluster.Keys.Trustees[i], trusteeKey)); err != nil {
-			return err
+		if err := p.vouch(ctx, past.cluster.Trust, key, "--out", string(kept)); err != nil {
+			return nil, err
 		}
 	}
-	vouchAtHand := func(ctx context.Context, p *party) error { return p.vouch(ctx, past.cluster.Trust) }
-	if !timed {
-		// Of those who sit at once, none may see the quorum come about.
-		if err := each(sitters, vouchAtHand)(ctx); err != nil {
-			return err
-		}
-		return sitters[0].cadastre(ctx, nil, "bases", "publish", "--trust", past.cluster.Trust, "--dir", sitters[0].dir())
+	if err := errors.Join(b.keepBases(kept, sitting.FolderIn(p.dir())), os.RemoveAll(p.dir())); err != nil || !isLast {
+		return nil, err
 	}
-	if err := each(sitters[:len(sitters)-1], vouchAtHand)(ctx); err != nil {
-		return err
+	if timed, err = b.newSitter(past, "sitter", b.Sitter, b.in.cores["sitter"]); err != nil {
+		return nil, err
 	}
-	return b.timeSitting(ctx, sitters[len(sitters)-1])
+	if err := timed.receive(keys[len(keys)-1], trusteeKey); err != nil {
+		return nil, err
+	}
+	return timed, nil
 }
 
-func (p *party) vouch(ctx context.Context, trust string) error {
-	return p.cadastre(ctx, nil, "trustee", "vouch", "--trust", trust, "--key", p.file(trusteeKey), "--dir", p.dir(), "--yes")
+func (b *board) newSitter(past *run, name string, means Means, cores []int) (*party, error) {
+	p, err := past.newParty(name, means, cores)
+	if err != nil {
+		return nil, err
+	}
+	return p, p.logTo(b.in.scratch("logs", name+".log")) // the past is removed
+}
+
+func (p *party) vouch(ctx context.Context, trust, key string, flags ...string) error {
+	return p.cadastre(ctx, nil, append([]string{"trustee", "vouch", "--trust", trust, "--key", key, "--dir", p.dir(), "--yes"}, flags...)...)
 }
 
 func (b *board) timeSitting(ctx context.Context, p *party) error {
@@ -95,8 +109,9 @@ func (b *board) timeSitting(ctx context.Context, p *party) error {
 	})
 	b.in.Log.Printf("the last of them sits over the link %s", p.shape)
 	began := time.Now()
-	err := p.vouch(ctx, p.trust())
+	err := p.vouch(ctx, p.trust(), p.file(trusteeKey))
 	b.result.Sitting = time.Since(began).Seconds()
+	b.in.Log.Printf("that sitting ended after %.1f s, with %d MB pulled and %d sent", b.result.Sitting, p.link.Pulled()/1e6, p.link.Sent()/1e6)
 	stop()
 	measuring.Wait()
 	p.measureDisk(0)
@@ -107,17 +122,6 @@ func (b *board) timeSitting(ctx context.Context, p *party) error {
 
 func basesOf(mirror *cluster.Node) string { return filepath.Join(mirror.Dir, "bases") }
 
-// takeFromMirrors stops the mirrors, and makes a folder what they have together. They would have copied it from each other within minutes.
-func (r *run) takeFromMirrors(folder string) error {
-	err := errors.Join(r.cluster.Stop(r.cluster.Mirrors...), os.RemoveAll(folder))
-	for _, n := range r.cluster.Mirrors {
-		if fileExists(basesOf(n)) {
-			err = errors.Join(err, linkTree(basesOf(n), folder))
-		}
-	}
-	return err
-}
-
 func (r *run) giveMirrors(ctx context.Context, folder string) error {
 	if !fileExists(folder) {
 		return nil
@@ -125,27 +129,50 @@ func (r *run) giveMirrors(ctx context.Context, folder string) error {
 	return r.restartMirrors(ctx, func(n *cluster.Node) error { return linkTree(folder, basesOf(n)) })
 }
 
-// findBase notes the newest vouched base that the ruling does not reach, and its bytes. The trustees' checks are told nothing of it.
-func (b *board) findBase(folder basestore.Folder) error {
+// keepBases adds a sitting's bases to the folder, and notes the newest that the ruling does not reach, with its bytes. The trustees' checks are told nothing
+// of it. Older ones lose their pieces, which nobody here reads, and which would take 9 GB at full size.
+func (b *board) keepBases(kept, made basestore.Folder) error {
 	chain, err1 := b.in.cluster.Chain()
-	vouches, err2 := folder.Vouches()
+	vouches, err2 := kept.Vouches()
 	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}
-	ruling := b.in.expected.Ruling
-	for _, known := range chain.Bases(vouches, trust.NewestToSigners(chain.Current()), ruling) {
-		base, err := folder.Base(known.BaseID)
-		if err != nil || !known.Vouched || known.Size > ruling.Reach() || len(folder.Lacks(base)) > 0 {
-			continue // too late, or thinned out
+	var useful []*bases.Base
+	for _, known := range chain.Bases(vouches, trust.NewestToSigners(chain.Current()), rules.Ruling{}) {
+		base, err := made.Base(known.BaseID)
+		if err != nil {
+			base, err = kept.Base(known.BaseID)
 		}
-		b.result.Base, b.baseBytes = known.Size, 0
+		if err == nil {
+			err = kept.PutBase(base)
+		}
+		if err != nil {
+			return fmt.Errorf("keeping the base at entry %d: %w", known.Size, err)
+		}
+		if known.Size <= b.in.expected.Ruling.Reach() {
+			useful, b.result.Base = nil, known.Size
+		}
+		useful = append(useful, base)
+	}
+	if b.result.Base == 0 {
+		useful = useful[len(useful)-1:] // for the next sitting
+	}
+	b.baseBytes = 0
+	for _, base := range useful {
 		for _, piece := range base.Pieces {
-			info, err := os.Stat(folder.PiecePath(piece.Hash))
+			packed, err := kept.Packed(piece)
 			if err != nil {
-				return err
+				if packed, err = made.Packed(piece); err == nil {
+					err = kept.PutPacked(piece, packed)
+				}
 			}
-			b.baseBytes += uint64(info.Size())
+			if err != nil {
+				return fmt.Errorf("keeping the base at entry %d: %w", base.Tree.Size, err)
+			}
+			if base.Tree.Size == b.result.Base {
+				b.baseBytes += uint64(len(packed))
+			}
 		}
 	}
-	return nil
+	return kept.KeepOnlyPieces(useful)
 }

@@ -42,6 +42,8 @@ type run struct {
 	fronts map[*cluster.Node]string
 	// nodes may set how many replicas there are, and alter the nodes' commands.
 	nodes cluster.Options
+	// copiesNothing says that no replica's copy of the log will take disk.
+	copiesNothing bool
 	// abort ends an incident as soon as any party has failed.
 	abort context.CancelCauseFunc
 }
