@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -25,6 +26,8 @@ var (
 	narrowLinks = []string{"100@30ms", "50@150ms", "15@300ms"}
 )
 
+var boardFlags = []string{"sittings", "sitting-link", "updates", "spare-link", "ruling-from-start"}
+
 type incidentFlags struct {
 	rehearsal.IncidentOptions
 	operatorMachine, trusteeMachine, memberMachine string
@@ -32,7 +35,7 @@ type incidentFlags struct {
 	trusteeLinks, homes                            []string
 	isBoard                                        bool
 	board                                          rehearsal.BoardOptions
-	sittingLink                                    string
+	sittingLink, spareLink                         string
 }
 
 func benchIncidentCommand() *cobra.Command {
@@ -45,8 +48,8 @@ func benchIncidentCommand() *cobra.Command {
 			f.Log, f.Prepared = progress.New(cmd.ErrOrStderr()), f.Prepared || cmd.Flags().Changed("prepared-ago")
 			if f.isBoard {
 				f.Board = &f.board
-			} else if given := cmd.Flags().Changed; given("sittings") || given("sitting-link") || given("updates") {
-				return errors.New("--sittings, --sitting-link and --updates belong to the board's incident: add --board")
+			} else if given := cmd.Flags().Changed; slices.ContainsFunc(boardFlags, given) {
+				return fmt.Errorf("--%s belong to the board's incident: add --board", strings.Join(boardFlags, ", --"))
 			}
 			if err := f.parseMeans(); err != nil {
 				return err
@@ -66,6 +69,8 @@ func benchIncidentCommand() *cobra.Command {
 	flags.IntVar(&f.board.Sittings, "sittings", 3, "how many of the board's sittings, 90 days apart, are held before the clock")
 	flags.StringVar(&f.sittingLink, "sitting-link", "15@300ms", "the `MBIT@ROUND-TRIP` of the trustee whose last sitting is timed")
 	flags.IntVar(&f.board.Updates, "updates", 200, "how many updates members send each second until the fence")
+	flags.StringVar(&f.spareLink, "spare-link", "", "have a trustee vanish after the fence, and an empty spare start on this `MBIT@ROUND-TRIP`")
+	flags.BoolVar(&f.board.RulingFromStart, "ruling-from-start", false, "have the ruling reach the first entry, so that no base is of use")
 	flags.StringVar(&f.Order, "order", rehearsal.CheckFirst, "the order of work: check-first, as in the manual, or fence-first, in which trustees and replicas start late, as up to release 0.8.0")
 	flags.IntVar(&f.Replicas, "replicas", 1, "how many new replicas start; each goes on to copy the log")
 	flags.DurationVar(&f.WatchLimit, "watch-limit", 3*time.Minute, "stop the member's watch after this long; 0 for never")
@@ -104,6 +109,9 @@ func (f *incidentFlags) parseMeans() (err error) {
 		f.Trustees[i] = parse(f.trusteeMachine, links[i%len(links)])
 	}
 	f.board.Sitter = parse(f.trusteeMachine, f.sittingLink)
+	if f.spareLink != "" {
+		f.board.Spare = new(parse(f.trusteeMachine, f.spareLink))
+	}
 	parties := []*rehearsal.Means{&f.Operator, &f.Trustees[0], &f.Trustees[1], &f.Trustees[2], &f.board.Sitter}
 	if len(f.homes) > len(parties) {
 		return errors.New("--homes takes at most five directories: the operator's, one for each trustee, and one for the sittings")

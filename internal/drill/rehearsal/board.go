@@ -21,6 +21,10 @@ type BoardOptions struct {
 	Sitter Means
 	// Updates is how many members send each second.
 	Updates int
+	// Spare, if set, is a fourth trustee, who starts only when the first has vanished after the fence.
+	Spare *Means
+	// RulingFromStart has the ruling reach the first entry, so that no base is of use.
+	RulingFromStart bool
 }
 
 // BoardResult is what only the board's incident measures.
@@ -72,10 +76,13 @@ func newBoard(in *incident) (*board, error) {
 	case e.OldKind || !slices.Contains([]string{history.Board, history.StolenKeys, history.Standard}, e.Attack):
 		return nil, errors.New("the board's incident needs a registry that takes writes, and whose mirrors are whole: generate a history with --attack board")
 	}
-	if e.Attack != history.Board {
+	if e.Attack != history.Board || b.RulingFromStart {
 		// The log's key signs no change. So the ruling reaches as far back, and must still give the planted verdicts.
-		from := uint64(float64(e.Head.Size) * (1 - float64(e.ChangesIn(history.OldTheftDays))/float64(e.Changes)))
-		e.Ruling.Stolen = append(e.Ruling.Stolen, rules.Theft{Key: e.Key(history.LogKey).Public(), From: from})
+		theft := rules.Theft{Key: e.Key(history.LogKey).Public()}
+		if !b.RulingFromStart {
+			theft.From = uint64(float64(e.Head.Size) * (1 - float64(e.ChangesIn(history.OldTheftDays))/float64(e.Changes)))
+		}
+		e.Ruling.Stolen = append(e.Ruling.Stolen, theft)
 	}
 	return b, nil
 }
@@ -124,7 +131,7 @@ func (b *board) finish(ctx context.Context) (err error) {
 	in := b.in
 	edits := b.serving.awaitEdits()
 	b.result.Updates, b.result.FalseReplies = load.SumUpEdits(edits, in.fenced), b.liar.replies.Load()
-	for _, p := range in.trustees {
+	for _, p := range in.signers() {
 		f, err := findings.Read(p.dir())
 		if err != nil {
 			return err

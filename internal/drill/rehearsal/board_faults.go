@@ -41,6 +41,19 @@ func (b *board) strike(ctx context.Context) {
 	})
 }
 
+// callSpare has the first trustee vanish, and another start with nothing but a key, the trust file and the ruling.
+func (in *incident) callSpare(ctx context.Context) error {
+	gone := in.trustees[0]
+	in.Log.Printf("fault: %s vanishes, and a spare starts", gone.name)
+	gone.waiting.kill()
+	gone.waiting = nil
+	if err := in.operator.send(ctx, in.attempt.ruling, in.spare, in.spare.file(rulingFile)); err != nil {
+		return err
+	}
+	in.startCheck(ctx, in.spare)
+	return nil
+}
+
 // slowest is the last trustee among those with the narrowest link.
 func (b *board) slowest() *party {
 	slowest := b.in.trustees[0]

@@ -11,7 +11,7 @@ import (
 func (b *board) historySteps() []step {
 	e := b.in.expected
 	return []step{
-		{name: "the trustees publish their base", do: func(context.Context) error { return awaitCommands(b.in.trustees) }},
+		{name: "the trustees publish their base", do: func(context.Context) error { return awaitCommands(b.in.signers()) }},
 		{name: "a bystander's history", do: func(ctx context.Context) error { return b.listHistory(ctx, e.Bystander()) }},
 		{name: "the victim's history", do: func(ctx context.Context) error { return b.listHistory(ctx, e.Probe.Holder.String()) }},
 	}

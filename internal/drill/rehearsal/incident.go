@@ -96,9 +96,11 @@ type incident struct {
 
 	operator, member *party
 	trustees         []*party
-	attempt          *attempt
-	sheet            *timesheet.Sheet
-	cores            map[string][]int
+	// spare is nil unless a trustee is to vanish.
+	spare   *party
+	attempt *attempt
+	sheet   *timesheet.Sheet
+	cores   map[string][]int
 	// board is nil unless this is the board's incident.
 	board *board
 	// documentKey is the file of the operator's key, which the mirrors list.
@@ -165,11 +167,23 @@ func RunIncident(ctx context.Context, o IncidentOptions) (*IncidentResult, error
 const operatorKey = "operator"
 
 func (in *incident) parties() []*party {
-	return slices.Concat([]*party{in.operator}, in.trustees, []*party{in.member})
+	return append(in.readers(), in.member)
 }
 
 // readers are the parties whose work the clock waits for.
-func (in *incident) readers() []*party { return append([]*party{in.operator}, in.trustees...) }
+func (in *incident) readers() []*party {
+	readers := append([]*party{in.operator}, in.trustees...)
+	if in.spare != nil {
+		readers = append(readers, in.spare)
+	}
+	return readers
+}
+
+// signers are the trustees who sign the record.
+func (in *incident) signers() []*party {
+	readers := in.readers()
+	return readers[len(readers)-history.TrusteeQuorum:]
+}
 
 func (in *incident) perform(ctx context.Context) (err error) {
 	ctx, stop := context.WithCancelCause(ctx)
@@ -249,7 +263,11 @@ type role struct {
 
 func (in *incident) roles() []role {
 	o := in.options
-	return []role{{"operator", o.Operator}, {"trustee-1", o.Trustees[0]}, {"trustee-2", o.Trustees[1]}, {"trustee-3", o.Trustees[2]}, {"member", o.Member}}
+	roles := []role{{"operator", o.Operator}, {"member", o.Member}, {"trustee-1", o.Trustees[0]}, {"trustee-2", o.Trustees[1]}, {"trustee-3", o.Trustees[2]}}
+	if o.Board != nil && o.Board.Spare != nil {
+		roles = append(roles, role{"spare", *o.Board.Spare})
+	}
+	return roles
 }
 
 func (in *incident) divideCores() {
@@ -278,12 +296,15 @@ func (in *incident) cast(ctx context.Context) (err error) {
 		}
 		parties = append(parties, p)
 	}
-	in.operator, in.trustees, in.member = parties[0], parties[1:len(parties)-1], parties[len(parties)-1]
+	in.operator, in.member, parties = parties[0], parties[1], parties[2:]
+	if in.trustees = parties[:history.TrusteeQuorum]; len(parties) > len(in.trustees) {
+		in.spare = parties[len(in.trustees)]
+	}
 	in.relays = in.operator.cosigners
 	if err := in.announceRelays(ctx); err != nil {
 		return err
 	}
-	for i, p := range in.trustees {
+	for i, p := range parties {
 		if err := p.receive(in.cluster.Keys.Trustees[i], trusteeKey); err != nil {
 			return err
 		}

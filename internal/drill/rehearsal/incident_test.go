@@ -74,7 +74,7 @@ func TestTheBoardsIncidentEndsRightThroughItsFaultsAndUpdates(t *testing.T) {
 	near := Means{Computer: Computer{Cores: 2, Memory: 4 << 30}, Link: link.Shape{Mbit: 1000, RoundTrip: time.Millisecond}}
 	r, err := RunIncident(t.Context(), IncidentOptions{
 		Dir: h.Dir, Log: h.Log, Binary: h.Binary, Replicas: 1, Order: CheckFirst, Operator: near, Member: near, Trustees: [3]Means{near, near, near},
-		Board: &BoardOptions{Sittings: 2, Sitter: near, Updates: 20},
+		Board: &BoardOptions{Sittings: 2, Sitter: near, Updates: 20, Spare: &near},
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -89,6 +89,9 @@ func TestTheBoardsIncidentEndsRightThroughItsFaultsAndUpdates(t *testing.T) {
 	if r.Base == 0 || !slices.Equal(r.StartedAt, []uint64{r.Base, r.Base, r.Base}) || r.Sitting == 0 || r.Sitter.Pulled == 0 {
 		t.Errorf("a check did not start at the base, or no sitting was timed: %+v", *r.BoardResult)
 	}
+	if spare := r.Parties[len(r.Parties)-2]; spare.Name != "spare" || spare.Pulled == 0 || spare.PulledAfterFence != spare.Pulled {
+		t.Errorf("the spare did not start empty after the fence: %+v", spare)
+	}
 	if len(r.HistoryEvents) != 2 || slices.Min(r.HistoryEvents) < 2 {
 		t.Errorf("the members' histories had %v events", r.HistoryEvents)
 	}
@@ -97,7 +100,7 @@ func TestTheBoardsIncidentEndsRightThroughItsFaultsAndUpdates(t *testing.T) {
 		for _, seconds := range row.Waiting {
 			sum += seconds
 		}
-		if math.Abs(sum-row.Seconds) > 1e-6 || row.Phase == gettingReady && (row.CPU == 0 || row.Pulled == 0 || row.Finished == 0) {
+		if math.Abs(sum-row.Seconds) > 1e-6 || row.Phase == gettingReady && row.Machine != "spare" && (row.CPU == 0 || row.Pulled == 0 || row.Finished == 0) {
 			t.Errorf("a party's time does not add up, or it did nothing to get ready: %+v", row)
 		}
 	}

@@ -53,23 +53,28 @@ func (in *incident) runbook() []step {
 	if in.attempt.ruling != "" {
 		steps = append(steps, step{gettingReady, "rule", operator, in.rule})
 	}
-	return append(steps,
+	steps = append(steps,
 		step{gettingReady, "draft the fence", operator, in.startRecover},
-		in.trusteesStep(gettingReady, "get ready, and sign it", signFence),
+		in.trusteesStep(gettingReady, "get ready, and sign it", in.trustees, signFence),
 		step{drafting, "send the fence", operator, in.awaitFence},
+	)
+	if in.spare != nil {
+		steps = append(steps, step{drafting, "call a spare", operator, in.callSpare})
+	}
+	return append(steps,
 		step{drafting, "draft the record", operator, in.awaitRecord},
-		in.trusteesStep(signing, "check and sign", checkRecord),
+		in.trusteesStep(signing, "check and sign", in.signers(), checkRecord),
 		step{opening, "open the epoch", operator, in.awaitSeed},
 		step{opening, "serve", []string{"replica"}, in.serve},
 	)
 }
 
-func (in *incident) trusteesStep(phase, name string, do func(context.Context, *party) error) step {
+func (in *incident) trusteesStep(phase, name string, trustees []*party, do func(context.Context, *party) error) step {
 	var names []string
-	for _, p := range in.trustees {
+	for _, p := range trustees {
 		names = append(names, p.name)
 	}
-	return step{phase, name, names, each(in.trustees, func(ctx context.Context, p *party) error {
+	return step{phase, name, names, each(trustees, func(ctx context.Context, p *party) error {
 		defer in.sheet.Finished(p.name)
 		return do(ctx, p)
 	})}
