@@ -39,7 +39,7 @@ func (f *auditFlags) add(cmd *cobra.Command) {
 	f.receipts.Add(cmd)
 	flags.StringVar(&f.ruling, "ruling", "", "JSON `file` naming stolen keys, changes to void and missing entries to give up")
 	flags.StringVar(&f.irregular, "irregular", "", "`keep|void` the valid changes that the leader should have refused; void takes only those that no honest leader could have logged")
-	flags.StringVar(&f.documentKey, "document-key", "", "a trustee's, operator's or log key `file`, without which URLs serve no documents")
+	flags.StringVar(&f.documentKey, "document-key", "", "a trustee's, operator's or log key `file`, without which URLs serve no documents, and recover has no mailbox")
 	// --scan finds damage in spare copies, and false seals however old. It is off because it reads
 	// every copy, and a seal costs ten times as much as replaying its changes. Turn it on to learn
 	// which backups are good, and for a log whose seals no monitor has checked. See journal/seals.md.

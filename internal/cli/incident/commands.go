@@ -1,4 +1,4 @@
-// Package incident has the commands that deal with an intrusion: audit, explain, rule, recover and notices.
+// Package incident has the commands that deal with an intrusion: audit, explain, rule, recover, incident status and notices.
 package incident
 
 import (
@@ -7,5 +7,5 @@ import (
 
 // Commands builds the top-level commands of this package.
 func Commands() []*cobra.Command {
-	return []*cobra.Command{auditCommand(), explainCommand(), noticesCommand(), recoverCommand(), ruleCommand()}
+	return []*cobra.Command{auditCommand(), explainCommand(), incidentGroup(), noticesCommand(), recoverCommand(), ruleCommand()}
 }

@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/commander"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/memberkeys"
 	"meridian.example/cadastre/internal/incident/recovery"
@@ -54,6 +55,9 @@ func recoverCommand() *cobra.Command {
 the next epoch on the legitimate state. It leaves DIR/certificate, and DIR/seed for
 "cadastre replica --seed". Try "cadastre audit" with the same --dir first: it stops
 nothing, and makes this quick.
+
+The trustees follow with "cadastre trustee attend", through the mirrors' mailbox, which
+--document-key opens. Read them the words that this prints. Files work too.
 
 At each stop it says what is done, who must act and the next command.
 Run it again, with the same --dir, to resume after any interruption. The exit status
@@ -91,7 +95,7 @@ or are to be erased again.`,
 	flags.StringArrayVar(&f.memberKeys, "member-key", nil, "replace a member's keys, as `HOLDER=KEY`, by an order that trustees sign with the record (repeatable)")
 	// --wait saves running the command again for each signature. It is off because signatures can take
 	// days, and a script must get its status 3. Turn it on at a terminal, when the trustees are standing by.
-	flags.BoolVar(&f.wait, "wait", false, "do not exit for the trustees' signatures, but go on as their copies appear in DIR/"+inboxDir)
+	flags.BoolVar(&f.wait, "wait", false, "do not exit for the trustees' signatures, but go on as they appear in the mailbox, or in DIR/"+commander.InboxDir)
 	// --fence-anyway stops an intruder's writes at once. It is off because honest writes then stay stopped until
 	// the ruling is right and enough cosigners are up. Turn it on while forgeries go on. See journal/bugs/core-stock-and-offline-block-recovery.md.
 	flags.BoolVar(&f.fenceAnyway, "fence-anyway", false, "stop writes at once, and only then try the ruling, the next epoch's cosigners and the disk")

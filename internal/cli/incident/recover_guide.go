@@ -12,7 +12,9 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/commander"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/memberkeys"
 	"meridian.example/cadastre/internal/incident/recovery"
@@ -21,16 +23,19 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// inboxDir, in a recovery's directory, takes the copies that trustees have signed.
-const inboxDir = "signed"
-
 // needsThisRelease is said since a recovery names the newest rules, and cannot ask the replicas first.
 const needsThisRelease = "The replicas need this release or a later one."
 
 // A guide tells people where a recovery stands, and what comes next.
 type guide struct {
-	Done  string `json:"done"`
-	Steps []step `json:"next"`
+	Done string `json:"done"`
+	// Words spell the digest that the trustees are to sign, if any.
+	Words string `json:"words,omitempty"`
+	// Board is set if that statement is in the mailbox. Steps are then for the trustees who sign by file.
+	Board *board.Status `json:"board,omitempty"`
+	Steps []step        `json:"next"`
+
+	waits bool
 }
 
 // A step is something that somebody must do.
@@ -46,6 +51,11 @@ func (g *guide) add(who, what string, commands ...string) {
 
 func (g *guide) write(w io.Writer) {
 	fmt.Fprintf(w, "\n%s\n", g.Done)
+	if g.Board != nil {
+		fmt.Fprintf(w, "%s\nOnly for a trustee who cannot use the mailbox:\n", commander.Instructions(g.Board, g.waits))
+	} else if g.Words != "" {
+		fmt.Fprintf(w, "Read its words aloud to the trustees: %s\n", g.Words)
+	}
 	for i, s := range g.Steps {
 		fmt.Fprintf(w, "\n%d. %s: %s\n", i+1, s.Who, s.What)
 		for _, command := range s.Commands {
@@ -64,11 +74,11 @@ func (w guidedWait) Error() string {
 
 func (w guidedWait) Unwrap() error { return w.Waiting }
 
-// waitingGuide is for the two stops at which the trustees sign. order may be nil.
-func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, moved trust.Addresses, order client.Bundle) (*guide, error) {
-	g := new(guide)
+// waitingGuide is for the two stops at which the trustees sign. order and posted may be nil.
+func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, moved trust.Addresses, order client.Bundle, posted *board.Status) (*guide, error) {
+	g := &guide{Board: posted, Words: ceremony.Words(ceremony.Digest(w.Statement())), waits: f.wait}
 	name := filepath.Base(w.File)
-	inbox := filepath.Join(f.dir, inboxDir)
+	inbox := filepath.Join(f.dir, commander.InboxDir)
 	words := []string{"trustee", "sign", name, "--trust", "trust", "--key", "mine.key"}
 	does := "signs it"
 	var closed uint64

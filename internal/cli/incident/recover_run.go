@@ -22,6 +22,7 @@ import (
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/commander"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/memberkeys"
 	"meridian.example/cadastre/internal/incident/recovery"
@@ -34,34 +35,44 @@ type stop struct {
 	*recovery.Outcome
 	guide *guide
 	err   error
+	// order is the one on members' keys that waits with the record, or nil.
+	order client.Bundle
 }
 
 // advance runs the recovery, and gives it the signatures that come back.
 func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) stop {
 	signatures, given := options.Signatures, options.Signatures.Copies
-	returned := inbox{dir: filepath.Join(f.dir, inboxDir), log: options.Log, told: map[string]bool{}}
-	signatures.Returned = ceremony.ReadInbox(returned.dir)
-	options.Signatures = signatures
+	desk := f.desk(cmd.Context(), &options)
+	defer desk.Close()
+	signatures.Returned = ceremony.ReadInbox(desk.Inbox())
+	options.Signatures, options.Propose = signatures, desk.Propose
 	var reached stop
+	var shown string // the words of the last guide that was written
 	draft := watchRuling(f.ruling, options.Ruling, options.Log)
 	options.Await = func(o *recovery.Outcome, waiting *ceremony.Waiting, meanwhile func()) *ceremony.Signatures {
 		if reached = f.stopAt(cmd, signatures, o, waiting); reached.guide == nil {
 			return nil
 		}
-		if err := durable.MkdirAll(returned.dir, 0o755); err != nil {
+		copies, err := desk.Collect(cmd.Context(), waiting)
+		if status := desk.Status(); err == nil && status != nil {
+			reached.guide, err = f.waitingGuide(cmd, waiting, o.Addresses, reached.order, status)
+		}
+		if err != nil {
 			reached = stop{err: err}
 			return nil
 		}
-		copies := returned.read(waiting)
 		if copies == nil && f.wait {
-			reached.write(cmd.ErrOrStderr(), f.dir)
+			if g := reached.guide; g.Words != shown || g.Board == nil || !g.Board.IsAttended() { // the desk tells of each trustee who attends
+				reached.write(cmd.ErrOrStderr(), f.dir)
+				shown = g.Words
+			}
 			reached.guide = nil // it says that this command goes on by itself
-			copies = returned.await(cmd.Context(), waiting, meanwhile, func() bool { return draft.hasChanged() || o.Superseded })
+			copies = desk.Await(cmd.Context(), waiting, meanwhile, func() bool { return draft.hasChanged() || o.Superseded })
 		}
 		if copies == nil {
 			return nil
 		}
-		signatures.Copies, signatures.Returned = slices.Concat(given, copies), ceremony.ReadInbox(returned.dir)
+		signatures.Copies, signatures.Returned = slices.Concat(given, copies), ceremony.ReadInbox(desk.Inbox())
 		return &signatures
 	}
 	var opened stop
@@ -80,7 +91,7 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 		} else {
 			options.Log.Printf("a later epoch has opened, so starting again with a new fence")
 		}
-		options.Signatures.Returned = ceremony.ReadInbox(returned.dir)
+		options.Signatures.Returned = ceremony.ReadInbox(desk.Inbox())
 		outcome, err = recovery.Run(cmd.Context(), options)
 	}
 	if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits {
@@ -104,45 +115,25 @@ func (f *recoverFlags) guideEarly(running context.Context, g *guide, log *progre
 	}
 }
 
-// An inbox is the directory to which trustees' signed copies come back.
-type inbox struct {
-	dir  string
-	log  *progress.Log
-	told map[string]bool
-}
-
-// read returns the copies that help, or nil. It says once what is wrong with each of the others.
-func (in inbox) read(waiting *ceremony.Waiting) []trust.Statement {
-	copies, useless := waiting.Returned(in.dir)
-	for _, why := range useless {
-		if !in.told[why] {
-			in.log.Printf("%s", why)
-		}
-		in.told[why] = true
+// desk returns what carries the statements to the trustees, and their signatures back.
+func (f *recoverFlags) desk(ctx context.Context, o *recovery.Options) *commander.Desk {
+	desk := &commander.Desk{Dir: f.dir, Log: o.Log, Key: o.Sources.Key, KeyFlag: "--document-key", Waits: f.wait}
+	for _, r := range o.Sources.Receipts {
+		desk.Receipts = append(desk.Receipts, r.Marshal())
 	}
-	return copies
-}
-
-// inboxPoll is how often --wait looks for signed copies.
-const inboxPoll = 200 * time.Millisecond
-
-// await is read until there are such copies. It returns nil if ctx ends, or what they would sign is outdated.
-func (in inbox) await(ctx context.Context, waiting *ceremony.Waiting, meanwhile func(), outdated func() bool) (copies []trust.Statement) {
-	for copies == nil && ctx.Err() == nil {
-		meanwhile()
-		if !sleep.For(ctx, inboxPoll) || outdated() {
-			return nil
-		}
-		copies = in.read(waiting)
+	record, _ := durable.Load(filepath.Join(f.dir, recovery.RecordFile), trust.ParseRecord) // the recovery reports damage
+	fenced, _ := durable.Load(filepath.Join(f.dir, recovery.TrustFile), trust.Parse)
+	if record != nil && fenced != nil && fenced.Current().Config.Approved(record) != nil {
+		desk.Resume(ctx, fenced, record)
 	}
-	return copies
+	return desk
 }
 
 // stopAt brings the order on members' keys up to date, and says what comes next.
 func (f *recoverFlags) stopAt(cmd *cobra.Command, signatures ceremony.Signatures, outcome *recovery.Outcome, failure error) stop {
 	waiting, waits := errors.AsType[*ceremony.Waiting](failure)
 	if refusal, refused := errors.AsType[*findings.Refusal](failure); refused {
-		return stop{outcome, f.refusalGuide(cmd, refusal), failure}
+		return stop{Outcome: outcome, guide: f.refusalGuide(cmd, refusal), err: failure}
 	}
 	if failure != nil && !waits && !errors.As(failure, new(*recovery.Unfinished)) {
 		return stop{err: failure}
@@ -169,14 +160,14 @@ func (f *recoverFlags) stopAt(cmd *cobra.Command, signatures ceremony.Signatures
 	case err != nil:
 		return stop{err: fmt.Errorf("epoch %d is open, but the order on members' keys is not drafted. Run again once this is put right: %w", record.Epoch, err)}
 	case waits:
-		guide, err := f.waitingGuide(cmd, waiting, outcome.Addresses, order)
-		return stop{outcome, guide, cmp.Or[error](err, guidedWait{waiting})}
+		guide, err := f.waitingGuide(cmd, waiting, outcome.Addresses, order, nil)
+		return stop{outcome, guide, cmp.Or[error](err, guidedWait{waiting}), order}
 	}
 	guide, err := f.finalGuide(outcome, order)
 	if err == nil && otherOrder != nil {
 		err = fmt.Errorf("epoch %d is open, but %w", record.Epoch, otherOrder)
 	}
-	return stop{outcome, guide, cmp.Or(err, failure)}
+	return stop{Outcome: outcome, guide: guide, err: cmp.Or(err, failure)}
 }
 
 func (s stop) write(w io.Writer, dir string) {

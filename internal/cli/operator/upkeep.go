@@ -2,9 +2,11 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +19,8 @@ import (
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/baselist"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/commander"
 	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/internal/node/witness/cosign"
@@ -31,6 +35,7 @@ func upkeepCommand() *cobra.Command {
 	var trustFile, logKey, roster string
 	var dropBases []string
 	var trustees flagset.Trustees
+	var wait bool
 	cmd := &cobra.Command{
 		Use: "upkeep --trust FILE --dir DIR (--log-key KEY | --roster FILE | --newest-rules | --newest-record | --drop-base DIGEST)", Args: cobra.NoArgs,
 		Short: "Rotate the log key, change the witnesses, mirrors or trustees, or adopt new rules",
@@ -42,6 +47,9 @@ The new epoch adopts the newest version of the rules if every replica knows it.
 One upkeep gives an outdated registry its writes back. With no mirrors it needs --roster.
 The record carries on the bases that the trustees have vouched for. The first that does
 is of version 3, which needs the replicas, the cosigners and members' programs upgraded.
+
+The trustees see the whole change before the fence, with "cadastre trustee attend",
+through the mirrors' mailbox. Read them the words that this prints. Files work too.
 
 Run it again, with the same --dir, to resume. The exit status is 3 while trustees'
 signatures are awaited.`,
@@ -63,6 +71,9 @@ signatures are awaited.`,
 	// is then lost. Turn it on when the upkeep asks for it and they cannot return. See journal/bugs/ops-upkeep-after-restore-drops-the-pause.md.
 	withoutOld := flags.Bool("without-old-witnesses", false, "go on if the old witnesses are gone for good, and lose any pause or hold that only they keep")
 	trustees.Add(cmd)
+	// --wait keeps the stop of writes as short as the trustees' answers. It is off because signatures can take days,
+	// and a script must get its status 3. Turn it on at a terminal, when the trustees attend. See journal/proposals.md.
+	flags.BoolVar(&wait, "wait", false, "do not exit for the trustees' signatures, but go on as they appear in the mailbox, or in DIR/"+commander.InboxDir)
 	flags.StringVar(&job.Reason, "reason", "", "why, for the fence order")
 	command.Require(cmd, "dir")
 	cmd.MarkFlagsOneRequired("log-key", "roster", "newest-rules", "newest-record", "drop-base")
@@ -82,12 +93,14 @@ signatures are awaited.`,
 		if job.Trustees, err = trustees.Read(); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), upkeepTimeout(&job))
-		defer cancel()
-		record, err := upkeep.Run(ctx, job)
+		desk := &commander.Desk{Dir: job.Dir, Log: job.Log, Key: c.OperatorKey, KeyFlag: "--key", Waits: wait}
+		defer desk.Close()
+		record, err := runUpkeep(cmd.Context(), job, desk)
 		if err != nil {
 			return err
 		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), upkeepTimeout(&job))
+		defer cancel()
 		file := filepath.Join(job.Dir, upkeep.TrustFile)
 		var paused *api.Pause
 		since := sinceOpening(ctx, job.Chain, record)
@@ -117,6 +130,46 @@ signatures are awaited.`,
 			}
 		})
 	})
+}
+
+// runUpkeep runs the job again with each signature that comes back. Only the runs have a time limit, and not the waits between them.
+func runUpkeep(ctx context.Context, job upkeep.Job, desk *commander.Desk) (*trust.Record, error) {
+	job.Propose = desk.Propose
+	given, shown := job.Trustees.Copies, trust.Hash{}
+	for {
+		job.Trustees.Returned = ceremony.ReadInbox(desk.Inbox())
+		running, cancel := context.WithTimeout(ctx, upkeepTimeout(&job))
+		record, failure := upkeep.Run(running, job)
+		cancel()
+		waiting, waits := errors.AsType[*ceremony.Waiting](failure)
+		if !waits {
+			return record, failure
+		}
+		copies, err := desk.Collect(ctx, waiting)
+		if err != nil {
+			return nil, err
+		}
+		if digest := waiting.Statement().Digest(); copies == nil && digest != shown {
+			shown = digest
+			job.Log.Printf("%s", upkeepInstructions(waiting, desk))
+		}
+		if copies == nil && desk.Waits {
+			copies = desk.Await(ctx, waiting, func() {}, func() bool { return false })
+		}
+		if copies == nil {
+			return nil, failure
+		}
+		job.Trustees.Copies = slices.Concat(given, copies)
+	}
+}
+
+func upkeepInstructions(w *ceremony.Waiting, desk *commander.Desk) string {
+	status := desk.Status()
+	if status == nil {
+		return fmt.Sprintf("%s is drafted. Read its words aloud to the trustees: %s", w.File, ceremony.Words(w.Statement().Digest()))
+	}
+	return fmt.Sprintf("%s is drafted. %s\nA trustee who cannot use the mailbox signs a copy of it with `cadastre trustee sign`. Put that in %s.",
+		w.File, commander.Instructions(status, desk.Waits), desk.Inbox())
 }
 
 // upkeepTimeout allows for keys in agents. Each trustee signs twice. The operator signs for

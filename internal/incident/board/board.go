@@ -14,6 +14,8 @@ import (
 // A Board is the letters of one look at the mailbox, read against a chain.
 type Board struct {
 	Chain *trust.Chain
+	// Fence, if the caller has set it, is the order by which the witnesses say that the chain's newest epoch is closed.
+	Fence *trust.Fence
 	// Calls have passed Call.Check. There may be several, of which only people can tell the right one.
 	Calls []PostedCall
 	// Replies are by the key of a trustee of the chain's newest epoch.

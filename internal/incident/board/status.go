@@ -1,6 +1,7 @@
 package board
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,6 +29,9 @@ const (
 	Drafted  Stage = "drafted"  // the record waits for signatures
 	Opening  Stage = "opening"  // it has them
 	Complete Stage = "complete" // nothing is proposed, and the last recovery or upkeep has opened its epoch
+
+	// Contested is only for an Overview of several proposals.
+	Contested Stage = "contested"
 )
 
 // A Status is where one call stands.
@@ -67,6 +71,11 @@ func (s *Status) Ready() []string { return s.names(func(t Trustee) bool { return
 // Signed names those who have signed the newest statement.
 func (s *Status) Signed() []string { return s.names(func(t Trustee) bool { return t.Signed }) }
 
+// IsAttended reports whether any trustee has a letter in the mailbox.
+func (s *Status) IsAttended() bool {
+	return s.names(func(t Trustee) bool { return t.State != Absent }) != nil
+}
+
 func (s *Status) names(is func(Trustee) bool) (names []string) {
 	for _, t := range s.Trustees {
 		if is(t) {
@@ -74,6 +83,34 @@ func (s *Status) names(is func(Trustee) bool) (names []string) {
 		}
 	}
 	return names
+}
+
+// Overview is the Status of the board's one proposal, or of none. If there are several it chooses none, and returns the status of each too.
+func (b *Board) Overview(now time.Time) (_ *Status, several []*Status) {
+	// A commander who has changed keys has left an older letter behind.
+	newest := slices.DeleteFunc(slices.Clone(b.Calls), func(c PostedCall) bool {
+		return slices.ContainsFunc(b.Calls, func(later PostedCall) bool {
+			return later.Proposal.Drafter == c.Proposal.Drafter && later.Sent.After(c.Sent)
+		})
+	})
+	if len(newest) == 1 {
+		return b.Status(newest[0].Call, now), nil
+	}
+	s := b.Status(nil, now)
+	for _, c := range newest {
+		several = append(several, b.Status(c.Call, now))
+	}
+	if several != nil {
+		s.Stage, s.Kind, s.Reason = Contested, "", ""
+		s.Next = "There are several proposals, so a key may be stolen. Trustees must sign only the one whose words they hear from the commander."
+		for i := range s.Trustees {
+			s.Trustees[i].Signed, s.Trustees[i].SignedFence, s.Trustees[i].SignedRecord = false, false, false
+		}
+		if b.Fence != nil {
+			s.Next = "Writes are stopped. " + s.Next
+		}
+	}
+	return s, several
 }
 
 // Status says where a call stands at now. With a nil call it says who attends, and who signed the newest epoch's record.
@@ -86,7 +123,7 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 	case call != nil:
 		proposal = call.Proposal.Digest()
 		s.Stage, s.Kind, s.Reason, s.Words = Proposed, call.Proposal.Kind, call.Proposal.Reason, call.Words()
-		if onFence = e.Config.Signers(b.Signed(call.Fence)); len(onFence) >= s.Quorum {
+		if onFence = e.Config.Signers(b.Signed(cmp.Or(b.Fence, call.Fence))); len(onFence) >= s.Quorum {
 			s.Stage = Fenced
 		}
 		if call.Record != nil {
@@ -95,6 +132,8 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 				s.Stage = Opening
 			}
 		}
+	case b.Fence != nil:
+		s.Stage, s.Reason, onFence = Fenced, ceremony.ReasonOf(b.Fence), e.Config.Signers(b.Fence)
 	case e.Number > 1:
 		s.Stage, s.Kind, s.Reason = Complete, e.Record.Kind, ceremony.ReasonOf(e.Record.Fence)
 		onFence, onRecord = e.Config.Signers(e.Record.Fence), e.Config.Signers(e.Record)
@@ -174,6 +213,8 @@ func (s *Status) next(call *Call) string {
 		return fmt.Sprintf("%d more of the trustees must get ready, with `cadastre trustee attend`. Nothing is fenced.", s.Quorum-len(willing))
 	case s.Stage == Proposed:
 		return fmt.Sprintf("The commander reads the words aloud, and %d more of the trustees sign the fence. Writes then stop.", lacking)
+	case s.Stage == Fenced && call == nil:
+		return "Writes are stopped, and the mailbox shows no commander. One may be going on by files."
 	case s.Stage == Fenced:
 		return "Writes are stopped. The commander's command drafts the record."
 	case s.Stage == Drafted:

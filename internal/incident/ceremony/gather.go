@@ -29,6 +29,8 @@ type Signatures struct {
 type Waiting struct {
 	File, Trust string
 	Have, Need  int
+	// Chain ends with the epoch whose trustees are to sign.
+	Chain *trust.Chain
 
 	review *Review
 }
@@ -71,7 +73,7 @@ func (from Signatures) Gather(s trust.Statement, chain *trust.Chain, file, trust
 		return err
 	}
 	if review.Config.Approved(s) != nil {
-		return &Waiting{File: file, Trust: trustFile, Have: len(review.Signers()), Need: review.Config.TrusteeQuorum, review: review}
+		return &Waiting{File: file, Trust: trustFile, Have: len(review.Signers()), Need: review.Config.TrusteeQuorum, Chain: chain, review: review}
 	}
 	return nil
 }

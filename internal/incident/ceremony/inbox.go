@@ -16,6 +16,7 @@ import (
 func (w *Waiting) Returned(inbox string) (copies []trust.Statement, useless []string) {
 	paths := append([]string{w.File}, inboxFiles(inbox)...)
 	signed := map[string]bool{}
+	var earlier trust.Statement
 	for _, path := range paths {
 		s, err := readCopy(path)
 		switch {
@@ -29,9 +30,14 @@ func (w *Waiting) Returned(inbox string) (copies []trust.Statement, useless []st
 			for _, t := range w.review.Config.Signers(s) {
 				signed[t.Name] = true
 			}
+		case w.takesInstead(s) && (earlier == nil || len(w.review.Config.Signers(s)) > len(w.review.Config.Signers(earlier))):
+			earlier = s
 		case isRecord(s) == isRecord(w.review.Statement) && epochOf(s) == epochOf(w.review.Statement):
 			useless = append(useless, fmt.Sprintf("%s is passed over, since it is of another draft. If a quorum has signed that one, give its copies with --signed", path))
 		}
+	}
+	if earlier != nil && len(signed) == 0 {
+		return []trust.Statement{earlier}, nil
 	}
 	// Without a new signature, running again would only come back here.
 	for _, name := range w.review.Signers() {
@@ -41,6 +47,13 @@ func (w *Waiting) Returned(inbox string) (copies []trust.Statement, useless []st
 		return nil, useless
 	}
 	return copies, useless
+}
+
+// takesInstead reports whether s is a signed fence that was drafted before the proposal changed, while nobody has signed the present one.
+func (w *Waiting) takesInstead(s trust.Statement) bool {
+	ours, isFence := w.review.Statement.(*trust.Fence)
+	theirs, isAlso := s.(*trust.Fence)
+	return isFence && isAlso && len(ours.Signatures) == 0 && differsAtMostInProposal(ours, theirs) && len(w.review.Config.Signers(s)) > 0
 }
 
 // ReadInbox returns every statement in the directory. Returned says what is wrong with the other files.

@@ -29,17 +29,51 @@ func ReasonOf(f *trust.Fence) string {
 	return f.Reason
 }
 
-// WithReason returns a drafted order to fence e, with the reason that the operator gives now, if any.
-// Once a trustee is known to have signed the order it stays, since a fence must not wait on its wording.
-func (from Signatures) WithReason(e *trust.Epoch, order *trust.Fence, reason string, log *progress.Log) *trust.Fence {
-	if reason == "" || reason == order.Reason {
-		return order
+// ChooseFence returns the order to gather signatures on. want is what the operator's options give now, and have is the
+// order of an earlier run, or nil. Once a trustee is known to have signed an order it stays, since a fence must not wait on its wording.
+func (from Signatures) ChooseFence(e *trust.Epoch, have, want *trust.Fence, log *progress.Log) *trust.Fence {
+	if have == nil || have.Record != e.Digest {
+		have = want
 	}
-	isSigned := func(s trust.Statement) bool { return s.Digest() == order.Digest() && len(e.Config.Signers(s)) > 0 }
-	if slices.ContainsFunc(slices.Concat([]trust.Statement{order}, from.Copies, from.Returned), isSigned) {
-		log.Printf("WARNING: the reason %q is not used, since the fence has been signed with the reason %q", reason, order.Reason)
-		return order
+	// A copy may come back after the proposal has changed, or to a new directory.
+	for _, s := range from.Copies {
+		if copied, ok := s.(*trust.Fence); ok && len(have.Signatures) == 0 && differsAtMostInProposal(copied, have) {
+			have = new(*copied)
+			have.Signatures = nil // Gather takes the good ones
+			break
+		}
 	}
-	log.Printf("drafting the fence again, with the new reason: destroy any copies of the old draft")
-	return e.Fence(reason)
+	if have.Digest() == want.Digest() {
+		have.Briefing = want.Briefing // which a trustee's earlier release drops
+		return have
+	}
+	isReworded := ReasonOf(have) != ReasonOf(want)
+	signsAgain := func(t trust.Trustee) bool {
+		return !isReworded && slices.ContainsFunc(from.AtHand, func(here Trustee) bool { return here.Key.Public() == t.Key })
+	}
+	isSigned := func(s trust.Statement) bool {
+		return s.Digest() == have.Digest() && len(slices.DeleteFunc(e.Config.Signers(s), signsAgain)) > 0
+	}
+	isGiven := !isReworded && slices.ContainsFunc(from.Copies, func(s trust.Statement) bool { return s.Digest() == have.Digest() })
+	switch {
+	case isGiven || e.CheckFence(have) == nil || slices.ContainsFunc(slices.Concat([]trust.Statement{have}, from.Copies, from.Returned), isSigned):
+		WarnOfUnusedReason(have, ReasonOf(want), log)
+		return have
+	case isReworded:
+		log.Printf("drafting the fence again, with the new reason: destroy any copies of the old draft")
+	default:
+		log.Printf("drafting the fence again, with other words, since the proposal has changed")
+	}
+	return want
+}
+
+// WarnOfUnusedReason is for an order that has been signed. reason is what the operator gives now, if anything.
+func WarnOfUnusedReason(order *trust.Fence, reason string, log *progress.Log) {
+	if reason != "" && reason != ReasonOf(order) {
+		log.Printf("WARNING: the reason %q is not used, since the fence has been signed with the reason %q", reason, ReasonOf(order))
+	}
+}
+
+func differsAtMostInProposal(a, b *trust.Fence) bool {
+	return a.Record == b.Record && a.Epoch == b.Epoch && a.Registry == b.Registry && ReasonOf(a) == ReasonOf(b)
 }

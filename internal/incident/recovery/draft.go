@@ -229,7 +229,11 @@ func (d *draftStep) approveRecord() error {
 	} else if accepted != nil && accepted.Digest() == d.record.Digest() && !d.view.approved(d.record) {
 		d.record.Signatures = goodSignatures(accepted)
 	}
-	return approve(d.view, &d.options.Signatures, d.record, RecordFile)
+	err := approve(d.view, &d.options.Signatures, d.record, RecordFile)
+	if _, waits := errors.AsType[*ceremony.Waiting](err); waits {
+		return cmp.Or(d.asked.proposeRecord(d.options, d.record), err)
+	}
+	return err
 }
 
 // checkBeforeKeysSign keeps keys at hand from giving a quorum to a record with a wrong root. Trustees who sign apart have their own check.

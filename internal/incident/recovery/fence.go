@@ -22,6 +22,7 @@ type fenceStep struct {
 	dir     directory
 	log     *progress.Log
 	view    *view
+	asked   *request
 }
 
 // fenced is a recovery whose fence is signed. Each audit of the head sends it, to hear
@@ -35,7 +36,7 @@ type fenced struct {
 }
 
 func (p *pass) fenceStep() *fenceStep {
-	return &fenceStep{options: p.options, dir: p.view.dir, log: p.view.log, view: p.view}
+	return &fenceStep{options: p.options, dir: p.view.dir, log: p.view.log, view: p.view, asked: p.asked}
 }
 
 func (f *fenceStep) run(ctx context.Context, ready *prepared) (*fenced, error) {
@@ -61,7 +62,8 @@ func (f *fenceStep) run(ctx context.Context, ready *prepared) (*fenced, error) {
 func (f *fenceStep) signedOrder(ready *prepared) (*trust.Fence, error) {
 	e, order, signatures := f.view.chain.Current(), ready.order, &f.options.Signatures
 	if ready.isSigned {
-		return signatures.WithReason(e, order, f.options.Reason, f.log), nil
+		ceremony.WarnOfUnusedReason(order, f.options.Reason, f.log)
+		return order, nil
 	}
 	// A run that only goes on with a draft keeps the first one's note, or its lack of one.
 	if !ready.isBlind || order == nil || order.Record != e.Digest {
@@ -72,12 +74,18 @@ func (f *fenceStep) signedOrder(ready *prepared) (*trust.Fence, error) {
 	for _, s := range signatures.Copies {
 		if signed, ok := s.(*trust.Fence); ok && signed.Record == e.Digest && (order == nil || len(order.Signatures) == 0) {
 			order = e.Fence(signed.Reason) // the trustees may have drafted it themselves
+			order.Briefing = signed.Briefing
 		}
 	}
-	if order == nil || order.Record != e.Digest {
-		order = e.Fence(cmp.Or(f.options.Reason, "recovery"))
+	reason := "recovery"
+	if order != nil && order.Record == e.Digest {
+		reason = ceremony.ReasonOf(order)
 	}
-	order = signatures.WithReason(e, order, f.options.Reason, f.log)
+	want, err := f.asked.proposeFence(f.options, cmp.Or(f.options.Reason, reason))
+	if err != nil {
+		return nil, err
+	}
+	order = signatures.ChooseFence(e, order, want, f.log)
 	if err := f.dir.write(TrustFile, f.view.chain.Marshal()); err != nil {
 		return nil, err
 	}

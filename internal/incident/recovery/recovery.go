@@ -30,6 +30,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/baselist"
+	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -72,6 +73,9 @@ type Options struct {
 	Patience time.Duration
 	// Deliver are the new replicas that wait for the seed.
 	Deliver []peer.Member
+	// Propose, if set, is given the proposal before the trustees are asked for each signature, and the fence then names it.
+	// It is not called while a quorum of their keys is at hand.
+	Propose func(*board.Proposal) error
 	// Await, if set, is called whenever signatures are lacking. It returns all that there are once more have come, or nil
 	// to end the run. If it waits, it should call meanwhile again and again, which gets the next step ready.
 	Await func(o *Outcome, w *ceremony.Waiting, meanwhile func()) *ceremony.Signatures

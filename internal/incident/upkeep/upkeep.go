@@ -22,6 +22,7 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/baselist"
+	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/replica/operator"
@@ -49,8 +50,11 @@ type Job struct {
 	Sources  []string
 	Reason   string
 	Trustees ceremony.Signatures
-	Replica  *operator.Client
-	Log      *progress.Log
+	// Propose, if set, is given the proposal before the trustees are asked for each signature, and the fence then names it.
+	// It is not called while a quorum of their keys is at hand.
+	Propose func(*board.Proposal) error
+	Replica *operator.Client
+	Log     *progress.Log
 
 	bases baselist.Plan
 }
@@ -99,6 +103,9 @@ func Run(ctx context.Context, j Job) (*trust.Record, error) {
 		if err := j.keepDocuments(ctx, &record.Config); err != nil {
 			return nil, fmt.Errorf("writes stay stopped until the documents of the last entries are kept: %w", err)
 		}
+		if _, err := j.propose(ceremony.ReasonOf(record.Fence), record.Config, record.Version()); err != nil {
+			return nil, err
+		}
 		if err := j.gather(record, recordFile); err != nil {
 			return nil, err
 		}
@@ -138,6 +145,23 @@ func (j *Job) saveChain() error {
 
 func (j *Job) gather(s trust.Statement, name string) error {
 	return j.Trustees.Gather(s, j.Chain, j.path(name), j.path(TrustFile))
+}
+
+// propose gives Propose all that the upkeep changes, and returns the fence for that. version is the next record's.
+func (j *Job) propose(reason string, next trust.Config, version int) (*trust.Fence, error) {
+	e := j.Chain.Current()
+	if j.Propose == nil || len(j.Trustees.AtHand) >= e.Config.TrusteeQuorum {
+		return e.Fence(reason), nil
+	}
+	p := board.Propose(trust.Upkeep, e, reason)
+	p.Config, p.DropBases = next, j.bases.Drop
+	if version > e.Record.Version() {
+		p.RecordVersion = version
+	}
+	if err := j.Propose(p); err != nil {
+		return nil, err
+	}
+	return p.Fence(), nil
 }
 
 // resume takes up a job whose record is already drafted.
@@ -233,10 +257,15 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if order == nil || order.Record != epoch.Digest {
-		order = epoch.Fence(cmp.Or(j.Reason, "upkeep"))
+	reason := "upkeep"
+	if order != nil && order.Record == epoch.Digest {
+		reason = ceremony.ReasonOf(order)
 	}
-	order = j.Trustees.WithReason(epoch, order, j.Reason, j.Log)
+	want, err := j.propose(cmp.Or(j.Reason, reason), config, j.plannedVersion(&config))
+	if err != nil {
+		return nil, err
+	}
+	order = j.Trustees.ChooseFence(epoch, order, want, j.Log)
 	if sent == nil || sent.Digest() != order.Digest() {
 		if err := j.tryLiveHead(ctx, search); err != nil {
 			return nil, fmt.Errorf("nothing was fenced, since no record could follow: %w", err)
