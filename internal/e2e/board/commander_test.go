@@ -1,0 +1,64 @@
+package board
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/board"
+	"meridian.example/cadastre/sig"
+)
+
+func TestACommanderIsToldOfAThiefInItsSlotAndHasAWayOut(t *testing.T) {
+	s := newScene(t)
+	commander, thief, trustee := s.operator(), s.operator(), s.trustee(0)
+	if got := trustee.status(); got.Stage != board.None || len(got.Trustees) != 5 {
+		t.Errorf("with no incident: %+v", got)
+	}
+	s.Expect(s.party(s.Keys.Registrars[0]).run(1, "incident", "status", "--trust", "trust", "--key", "mine.key"), "do not take this key")
+
+	s.Expect(commander.run(3, recoverArgs()...), "It is in the mailbox")
+	waiting := commander.start(recoverArgs("--wait")...)
+	words := waiting.words()
+	if got := commander.status(); got.Stage != board.Proposed || got.Words != words {
+		t.Errorf("the commander reads %q, and the status is %+v", words, got)
+	}
+	s.Expect(waiting.text(), "!WARNING") // neither its own earlier run nor the status is a thief
+
+	s.Expect(thief.run(3, recoverArgs()...), "SOMEONE ELSE")
+	waiting.await(`SOMEONE ELSE is writing .* a trustee's key`)
+	for trustee.status().Words != words { // the commander posts again
+	}
+	waiting.interrupt()
+	waiting.await("taking the proposal out")
+	<-waiting.ended
+
+	thief.run(3, recoverArgs()...)
+	s.Expect(commander.run(3, recoverArgs("--document-key", s.Keys.Trustees[4])...), "has another proposal", "!SOMEONE ELSE", words)
+	if got := trustee.status(); got.Stage != board.Contested || len(got.Proposals) != 2 || got.Words != "" {
+		t.Errorf("with two proposals: %+v", got)
+	}
+}
+
+func TestWithoutTheMailboxAFenceThatIsOnItsWayOutlastsAChangeOfProposal(t *testing.T) {
+	s := newScene(t)
+	commander := s.party(s.Keys.Registrars[0]) // whose key the mirrors do not take
+	first := commander.run(3, recoverArgs()...)
+	s.Expect(first, `mailbox is not in use.* audit/fence .* audit/signed.*--operator`, "Read its words aloud")
+	if n := strings.Count(first, "mailbox"); n != 1 {
+		t.Errorf("it speaks of the mailbox %d times", n)
+	}
+	fence := site.Must(os.ReadFile(commander.path("audit/fence")))
+	amended := recoverArgs("--operator", sig.GenerateKey().Public().String())
+	s.Expect(commander.run(3, amended...), "the proposal has changed")
+	for i, name := range []string{"a", "b", "c"} {
+		copied := commander.path("audit/signed/" + name)
+		s.Check(os.WriteFile(copied, fence, 0o600))
+		s.trustee(i).run(0, "trustee", "sign", copied, "--trust", "trust", "--key", "mine.key", "--yes")
+	}
+	s.Expect(commander.run(3, amended...), "Epoch 1 is fenced")
+	if got := s.trustee(0).status(); got.Stage != board.Fenced || len(got.Signed()) != 3 {
+		t.Errorf("fenced by files: %+v", got)
+	}
+}
