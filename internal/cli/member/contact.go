@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/command"
 )
@@ -41,8 +42,7 @@ func contactRemoveCommand() *cobra.Command {
 		holder, contact := d.contact(d.args[0], d.args[1])
 		if details := contact.Details; !details.Hash.IsZero() {
 			// Removing a stolen key must not wait for this, so it is no refusal.
-			fmt.Fprintf(d.stderr, "Notice: this contact's personal data stays on file. To erase it: cadastre document erase %s %d %s\n",
-				holder, details.Index, details.Hash.Short())
+			fmt.Fprintln(d.stderr, "Notice: this contact's personal data stays on file. To erase it:", drafter.CommandToErase(holder, details))
 		}
 		return &entry.RemoveContact{Holder: holder, Key: contact.Key}
 	})

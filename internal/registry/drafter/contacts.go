@@ -1,6 +1,7 @@
 package drafter
 
 import (
+	"fmt"
 	"strconv"
 
 	"meridian.example/cadastre/client"
@@ -36,6 +37,11 @@ func (d *Drafter) Contact(name string, key sig.PublicKey) (id entry.HolderID, co
 	}
 	d.Fail(precheck.Stopf("%s is not a contact of %s", key, name).Then("; to list them, run: cadastre lookup holder:" + name))
 	return id, contact
+}
+
+// CommandToErase erases the personal data of a contact that has been removed.
+func CommandToErase(holder entry.HolderID, details rules.DocumentRef) string {
+	return fmt.Sprintf("cadastre document erase %s %d %s", holder, details.Index, details.Hash.Short())
 }
 
 // AddContact gives a holder a key, which limit, unless it is nil, keeps to a range. Only with replace may it take anything from a present contact.

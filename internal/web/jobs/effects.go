@@ -1,0 +1,179 @@
+package jobs
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/cadastre/internal/registry/drafter"
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/state"
+)
+
+// An Effect is what one change does.
+type Effect struct {
+	Says      string             `json:"says"`
+	Facts     []Fact             `json:"facts"`
+	Losses    []string           `json:"losses"`
+	Warnings  []string           `json:"warnings"`
+	Documents []EnclosedDocument `json:"documents"`
+}
+
+type Fact struct {
+	Label string `json:"label"`
+	Value string `json:"value"`
+}
+
+type EnclosedDocument struct {
+	Hash  string `json:"hash"`
+	Bytes int    `json:"bytes"`
+}
+
+func newEffect(says string) Effect {
+	return Effect{Says: capital(says), Facts: []Fact{}, Losses: []string{}, Warnings: []string{}, Documents: []EnclosedDocument{}}
+}
+
+func (e *Effect) add(label, value string) { e.Facts = append(e.Facts, Fact{label, visible(value)}) }
+
+// effectOf lays out what `change show` would print, and adds the values that the change writes over.
+func effectOf(known *holders, change *client.Change, r *client.Review) Effect {
+	e := newEffect(known.says(change.Change))
+	e.Losses, e.Warnings = each(r.Losses, sentence), each(r.Cautions, sentence)
+	switch op := change.Op.(type) {
+	case *entry.Transfer:
+		e.addTransfer(known, op, r)
+	case *entry.Enrol:
+		e.addFields(op.Fields, nil)
+	case *entry.SetFields:
+		e.add("Holder", known.described(op.Holder))
+		e.addFields(op.Fields, []map[string]string{known.get(op.Holder).Fields})
+	case *entry.RecordOp:
+		e.add("Holder", known.described(op.Holder))
+		e.addRecord(known, op)
+	default:
+		for _, id := range change.Parties() {
+			e.add("Holder", known.described(id))
+		}
+		e.warnOfContact(known, op)
+	}
+	if len(r.PagedMembers) > 0 {
+		e.add("Members", strings.Join(r.PagedMembers, " "))
+	}
+	e.add("Change", fmt.Sprintf("%s, drafted after %d entries of the log", r.ID, r.Seen))
+	for _, hash := range r.Documents {
+		e.Documents = append(e.Documents, EnclosedDocument{hash.String(), len(change.Document(hash).Content())})
+	}
+	return e
+}
+
+// described has the id too, since a handle can look like another.
+func (h *holders) described(id entry.HolderID) string {
+	if id == entry.Pool {
+		return "The registry's pool"
+	}
+	name := h.name(id)
+	if full := h.get(id).Fields["name"]; full != "" {
+		name += fmt.Sprintf(", %.80q", full)
+	}
+	return name + ", with the id " + id.Short()
+}
+
+func (e *Effect) addTransfer(known *holders, op *entry.Transfer, r *client.Review) {
+	e.add("Numbers", op.Range.String())
+	e.add("From", known.described(op.From))
+	e.add("To", known.described(op.To))
+	if a := r.Assignments; *a.Count > 0 && !a.Kept {
+		e.Losses = slices.Insert(e.Losses, 0, sentence(a.String()))
+	} else {
+		e.add("Records", a.String())
+	}
+	if r.Dated != "" {
+		e.add("Dated", r.Dated+", which becomes the date of these numbers")
+	}
+	if r.Country != "" {
+		e.add("Country", fmt.Sprintf("%.40q, the receiver's, which becomes that of these numbers", r.Country))
+	}
+	if op.Expires == 0 {
+		e.add("Lapses", "Never")
+	} else {
+		e.add("Lapses", time.Unix(int64(min(op.Expires, 1<<37)), 0).UTC().Format(time.DateOnly))
+	}
+}
+
+func (e *Effect) addRecord(known *holders, op *entry.RecordOp) {
+	pieces, err := known.client.Records(known.ctx, op.Addresses)
+	known.err = cmp.Or(known.err, err)
+	var before []map[string]string
+	for _, piece := range slices.DeleteFunc(pieces, func(p state.Record) bool { return p.Name != op.Name }) {
+		before = append(before, piece.Fields)
+		if op.Action == entry.CodeDeleteRecord && len(piece.Fields) > 0 {
+			e.Losses = append(e.Losses, visible(fmt.Sprintf("The fields of %s: %s", piece.Range, entry.NewFields(piece.Fields))))
+		}
+	}
+	others := op.Fields.Map()
+	for name, value := range op.Fields.All() {
+		was, is := routes.Data{Numbers: op.Name.Range}, routes.Data{Numbers: op.Name.Range}
+		if op.Name.Kind != entry.KindHolding || is.Read(name, value) != nil {
+			continue
+		}
+		for _, old := range valuesOf(before, name) {
+			_ = was.Read(name, old) // a field that does not parse says nothing
+		}
+		for _, route := range was.Routes {
+			if delete(others, name); !slices.Contains(is.Routes, route) {
+				e.add("Ends", route.String())
+			}
+		}
+		for _, route := range is.Routes {
+			delete(others, name)
+			e.add("Allows", route.String())
+		}
+	}
+	e.addFields(entry.NewFields(others), before)
+}
+
+// addFields shows each field by itself, with the values that it has now. The labels are a drafter's text, and so cannot pass for the page's own.
+func (e *Effect) addFields(written entry.Fields, before []map[string]string) {
+	for name, value := range written.All() {
+		text := fmt.Sprintf("%q", value)
+		old := slices.DeleteFunc(valuesOf(before, name), func(old string) bool { return old == value })
+		switch {
+		case value == "" && len(old) == 0:
+			continue
+		case value == "":
+			text = "Removed"
+		}
+		for _, was := range old {
+			text += fmt.Sprintf(" (now %q)", was)
+		}
+		e.add("Field "+name, text)
+	}
+}
+
+// valuesOf returns the different values that a field has in the pieces of a record.
+func valuesOf(pieces []map[string]string, name string) []string {
+	values := map[string]bool{}
+	for _, fields := range pieces {
+		values[fields[name]] = true
+	}
+	delete(values, "")
+	return slices.Sorted(maps.Keys(values))
+}
+
+func (e *Effect) warnOfContact(known *holders, op entry.Op) {
+	switch op := op.(type) {
+	case *entry.AddContact:
+		if op.Holder == entry.Pool {
+			e.Warnings = append(e.Warnings, "This makes the key one of the registrar's.")
+		}
+	case *entry.RemoveContact:
+		if details := known.get(op.Holder).Contact(op.Key).Details; !details.Hash.IsZero() {
+			e.Warnings = append(e.Warnings, "This contact's personal data stays on file. To erase it: "+drafter.CommandToErase(op.Holder, details))
+		}
+	}
+}

@@ -1,0 +1,258 @@
+package jobs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/custody"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/sending"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+type ReviewRequest struct {
+	DraftRequest
+	Signer string `json:"signer,omitempty"`
+}
+
+// A Review is worked out from the bytes that are signed and from proven answers. It shows no word of the drafter's that is not signed.
+type Review struct {
+	Kind       string   `json:"kind"`
+	Title      string   `json:"title"`
+	Effects    []Effect `json:"effects"`
+	Signed     []Signer `json:"signed"`
+	Missing    []string `json:"missing"`
+	CanSign    bool     `json:"canSign"`
+	SignerNote string   `json:"signerNote"`
+	Unsettled  bool     `json:"unsettled"`
+}
+
+type Signer struct {
+	Key string `json:"key"`
+	Is  string `json:"is"`
+}
+
+func (d *Desk) review(ctx context.Context, of *draft, request ReviewRequest) (Review, error) {
+	var signer *sig.PublicKey
+	if request.Signer != "" {
+		key, err := sig.ParsePublicKey(request.Signer)
+		if err != nil {
+			return Review{}, err
+		}
+		signer = &key
+	}
+	r, err := d.describe(ctx, of, signer)
+	if err == nil {
+		of.shown = r.Effects
+	}
+	return r, err
+}
+
+type SignRequest struct {
+	DraftRequest
+	Secret Secret `json:"secret"`
+}
+
+func (d *Desk) sign(ctx context.Context, of *draft, request SignRequest) (Review, error) {
+	if of.shown == nil {
+		return Review{}, errors.New("nothing is signed before it has been reviewed")
+	}
+	key, err := request.Secret.key()
+	if err != nil {
+		return Review{}, err
+	}
+	// A review can stay on the screen for hours, and the same bytes may by then destroy more.
+	now, err := d.describe(ctx, of, new(key.Public()))
+	switch {
+	case err != nil:
+		return Review{}, err
+	case !now.CanSign:
+		return Review{}, errors.New("nothing was signed. " + now.SignerNote)
+	case !reflect.DeepEqual(now.Effects, of.shown):
+		return Review{}, errors.New("nothing was signed, since the registry has changed what this would do: read it again")
+	}
+	if err := of.sign(key); err != nil {
+		return Review{}, err
+	}
+	return d.review(ctx, of, ReviewRequest{Signer: key.Public().String()})
+}
+
+func (of *draft) sign(key *sig.PrivateKey) error {
+	if of.dispute != nil {
+		of.dispute.Sign(key)
+		return nil
+	}
+	signed := of.changes
+	if of.isClaim && key.Public() != of.claimant() {
+		signed = signed[:1] // the others are the member's own
+	}
+	if slices.ContainsFunc(signed, func(c *client.Change) bool { return len(c.Signatures) >= entry.MaxSignatures }) {
+		return fmt.Errorf("the draft has %d signatures, and takes no more", entry.MaxSignatures)
+	}
+	signed.Sign(key)
+	return nil
+}
+
+func (of *draft) claimant() sig.PublicKey { return of.changes[0].Op.(*entry.AddContact).Contact.Key }
+
+func (d *Desk) describe(ctx context.Context, of *draft, signer *sig.PublicKey) (r Review, err error) {
+	if _, err := d.client.Recent(ctx); err != nil {
+		return r, err
+	}
+	if of.dispute != nil {
+		r, err = d.reviewDispute(ctx, of, signer)
+	} else {
+		r, err = d.reviewChanges(ctx, of, signer)
+	}
+	if signer != nil && d.isTrustee(*signer) {
+		r.CanSign, r.SignerNote = false, sentence(errTrustee.Error())
+	}
+	return r, err
+}
+
+func (d *Desk) reviewChanges(ctx context.Context, of *draft, signer *sig.PublicKey) (Review, error) {
+	if err := sending.MarkSent(d.client, of.changes); err != nil {
+		return Review{}, err
+	}
+	reviews, err := d.client.Reviews(ctx, of.changes)
+	if err != nil {
+		return Review{}, err
+	}
+	known := d.holders(ctx)
+	r := Review{Signed: []Signer{}, Missing: []string{}, Unsettled: slices.ContainsFunc(of.changes, func(c *client.Change) bool { return c.InDoubt })}
+	r.Kind, r.Title = titleOf(known, of)
+	for i, change := range of.changes {
+		r.Effects = append(r.Effects, effectOf(known, change, reviews[i]))
+		if i == 0 || !of.isClaim { // the rest of a claim is signed by a key that only its first change makes a contact
+			r.addSigners(of, reviews[i])
+		}
+	}
+	if of.isClaim && !slices.ContainsFunc(r.Signed, func(s Signer) bool { return s.Key == of.claimant().String() }) {
+		r.Missing = slices.Insert(r.Missing, 0, "The key that claims it")
+	}
+	if signer != nil {
+		note, err := d.mayBeSigned(ctx, known, of, *signer)
+		if r.CanSign = err == nil; err != nil {
+			if isFailure(err) {
+				return Review{}, err
+			}
+			note = err.Error()
+		}
+		r.SignerNote = sentence(note)
+	}
+	return r, known.err
+}
+
+func (r *Review) addSigners(of *draft, review *client.Review) {
+	for _, s := range review.Signers {
+		signer := Signer{s.Key.String(), visible(strings.Join(s.Is, "; "))}
+		if slices.Contains(rules.NewKeys(of.changes[0].Op), s.Key) && signer.Is == "" {
+			signer.Is = "the key that this adds"
+		} else if signer.Is == "" {
+			signer.Is = "no contact of any party"
+		}
+		if s.Good && !slices.Contains(r.Signed, signer) {
+			r.Signed = append(r.Signed, signer)
+		}
+	}
+	for _, who := range each(review.Awaited, capital) {
+		if !slices.Contains(r.Missing, who) {
+			r.Missing = append(r.Missing, who)
+		}
+	}
+}
+
+// mayBeSigned says whom key would sign for, or why it must not sign.
+func (d *Desk) mayBeSigned(ctx context.Context, known *holders, of *draft, key sig.PublicKey) (string, error) {
+	if err := d.client.CheckStamp(ctx, of.changes.Newest()); err != nil {
+		return "", err
+	}
+	if d.client.Chain().Current().Context != of.changes[0].Context {
+		return "", errVoided
+	}
+	var acts []string
+	if known.get(entry.Pool).Contact(key).Live {
+		acts = append(acts, "for the registrar")
+	}
+	for _, change := range of.changes {
+		if op, ok := change.Op.(*entry.Transfer); ok && rules.HasLapsed(op, time.Now().Add(rules.LapseMargin)) {
+			return "", errors.New("the transfer has lapsed, or is about to: have it drafted again")
+		}
+		if slices.Contains(rules.NewKeys(change.Op), key) {
+			acts = append(acts, "as the key that this adds")
+		}
+		for _, id := range change.Op.Parties() {
+			if contact := known.get(id).Contact(key); contact.Live && id != entry.Pool {
+				acts = append(acts, fmt.Sprintf("for %s (%s)", known.name(id), contact.Roles.Within(contact.Range)))
+			}
+		}
+	}
+	if len(acts) == 0 {
+		return "", errors.New("this key is neither the registrar's nor a contact of any party, so its signature would count for nothing")
+	}
+	if of.isClaim && key != of.claimant() {
+		if _, err := d.checkClaim(ctx, of.changes); err != nil {
+			return "", err
+		}
+	}
+	slices.Sort(acts)
+	return "this key signs " + strings.Join(slices.Compact(acts), ", and "), nil
+}
+
+var errVoided = errors.New("it was drafted before a recovery, which voids every draft: have it drafted again")
+
+// checkClaim is what `cadastre custodian` checks. The file that it returns has the proofs for a signer who is offline.
+func (d *Desk) checkClaim(ctx context.Context, changes client.Bundle) (*custody.File, error) {
+	file, err := custody.NewFile(changes)
+	if err != nil {
+		return nil, err
+	}
+	proven, err := file.LookUp(ctx, d.client)
+	if err != nil {
+		return nil, err
+	}
+	return file, file.Check(proven, &d.client.Chain().Current().Config)
+}
+
+func titleOf(known *holders, of *draft) (kind, title string) {
+	first := of.changes[0]
+	if of.isClaim {
+		return "claim", "Claim " + known.name(first.Parties()[0]) + ", for good"
+	}
+	if len(of.changes) > 1 {
+		title = fmt.Sprintf("A bundle of %d changes", len(of.changes))
+		if slices.ContainsFunc(of.changes, func(c *client.Change) bool { return c.Op.Code() == entry.CodeTransfer }) {
+			title += ", which transfers numbers"
+		}
+		return "bundle", title
+	}
+	switch op := first.Op.(type) {
+	case *entry.Transfer:
+		return "sale", fmt.Sprintf("Transfer %s from %s to %s", op.Range, known.name(op.From), known.name(op.To))
+	case *entry.Enrol:
+		title = "Enrol a new holder"
+	case *entry.Withdraw:
+		title = "Withdraw a transfer"
+	case *entry.RecordOp:
+		title = "Change the record of " + op.Name.Range.String()
+		if names := maps.Keys(op.Fields.Map()); op.Name.Kind == entry.KindHolding && slices.ContainsFunc(slices.Collect(names), routes.IsField) {
+			title = "Change the routing of " + op.Name.Range.String()
+		}
+	case *entry.SetFields:
+		title = "Change the public fields of " + known.name(op.Holder)
+	case *entry.AddContact, *entry.RemoveContact, *entry.SetRole, *entry.SetThreshold:
+		title = "Change who signs for " + known.name(first.Parties()[0])
+	default:
+		title = "A change for " + known.name(first.Parties()[0])
+	}
+	return "change", title
+}

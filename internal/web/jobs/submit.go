@@ -1,0 +1,259 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/custody"
+	"meridian.example/cadastre/internal/registry/precheck"
+	"meridian.example/cadastre/internal/registry/sending"
+	"meridian.example/cadastre/internal/web/bridge"
+)
+
+type SubmitRequest struct {
+	DraftRequest
+	Answers answers `json:"answers,omitempty"`
+}
+
+type Outcome struct {
+	Outcome  string              `json:"outcome"`
+	Says     string              `json:"says"`
+	Details  []string            `json:"details"`
+	Receipts []bridge.Attachment `json:"receipts"`
+	Question *Question           `json:"question,omitempty"`
+}
+
+func (d *Desk) submit(ctx context.Context, of *draft, r SubmitRequest) (Outcome, error) {
+	if of.dispute != nil {
+		return Outcome{}, errors.New("a dispute is not submitted: send its file to the registry's operator")
+	}
+	if err := sending.MarkSent(d.client, of.changes); err != nil {
+		return Outcome{}, err
+	}
+	// An answer holds for this call only, and must not travel on in a link.
+	changes := bare(of.changes)
+	sending.Allow(changes, r.Answers.give(precheck.KeepAssignments), r.Answers.give(precheck.Replace))
+	wasInDoubt := changes[0].InDoubt
+	results, err := d.send(ctx, of, changes, r.Answers.give(precheck.DropAssignments))
+	worst := err
+	for _, result := range results {
+		if result.Err != nil {
+			worst = sending.Worse(worst, result.Err)
+		}
+	}
+	if q := r.Answers.question(worst); q != nil && len(results) <= 1 {
+		return Outcome{Outcome: "question", Says: q.Text, Details: []string{}, Receipts: []bridge.Attachment{}, Question: q}, nil
+	}
+	if err != nil && client.OutcomeOf(err) != api.Unknown {
+		if !isFailure(err) {
+			err = bridge.Mark(bridge.Refused, err)
+		}
+		return Outcome{}, err
+	}
+	o := d.outcomeOf(changes, results, worst)
+	if len(changes) == 1 && wasInDoubt && worst == nil {
+		d.noteLaterWrite(ctx, &o, changes[0], results[0].Receipt.Index)
+	}
+	if err := d.settle(of, changes, results); err != nil {
+		o.Details = append(o.Details, sentence("this browser still lists it as unsettled: "+err.Error()))
+	}
+	return o, nil
+}
+
+// isFailure tells that the registry could not be asked, from an answer that is against the request.
+func isFailure(err error) bool { return bridge.KindOf(err) != bridge.Failed }
+
+// send returns a result for each change up to the last that was tried.
+func (d *Desk) send(ctx context.Context, of *draft, changes client.Bundle, drop bool) ([]client.Result, error) {
+	c := d.client
+	switch {
+	case of.isClaim:
+		_, objection := d.checkClaim(ctx, changes)
+		if objection = precheck.UnlessDecided(ctx, c, changes[0], objection); objection != nil && changes[0].InDoubt {
+			return nil, sending.HeldBack(changes[0], objection)
+		} else if objection != nil {
+			return nil, objection
+		}
+		if err := sending.NoteTurns(c, changes); err != nil {
+			return nil, err
+		}
+		if err := d.keep(changes); err != nil {
+			return nil, err
+		}
+		return sending.InTurn(ctx, c, changes), nil
+	case len(changes) > 1:
+		results, err := sending.Sift(ctx, io.Discard, c, changes, drop)
+		if err == nil {
+			err = d.keep(changes)
+		}
+		if err == nil {
+			_, err = sending.Sifted(ctx, c, changes, results)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return results, nil
+	}
+	result, err := sending.One(ctx, io.Discard, c, of.request, changes[0], precheck.StillWanted(ctx, io.Discard, c, changes, drop)[0])
+	if err != nil {
+		return nil, err
+	}
+	return []client.Result{result}, nil
+}
+
+// keep notes each of several changes whole. A command can leave that to their file, and a page that is reloaded has none.
+func (d *Desk) keep(changes client.Bundle) (err error) {
+	for _, change := range changes {
+		err = cmp.Or(err, d.client.Pending().Keep(change.ID(), change))
+	}
+	return err
+}
+
+// settle ends the notes of the changes whose outcome is known.
+func (d *Desk) settle(of *draft, changes client.Bundle, results []client.Result) error {
+	var saved, others client.Bundle
+	for i, change := range changes {
+		switch {
+		case i >= len(results) && change.InDoubt, i < len(results) && client.OutcomeOf(results[i].Err) == api.Unknown:
+			of.changes[i].InDoubt = true
+			continue
+		case i >= len(results) && client.OutcomeOf(firstError(results)) == api.Unknown: // it waits for the first
+			continue
+		case i < len(results) && results[i].Err == nil:
+			saved = append(saved, change)
+		default:
+			others = append(others, change)
+		}
+		of.changes[i].InDoubt = false
+	}
+	pending := d.client.Pending()
+	err := errors.Join(pending.SettleMany(saved, true), pending.SettleMany(others, false))
+	if of.isClaim {
+		err = errors.Join(err, sending.SettleTurns(d.client, changes, results))
+	}
+	return err
+}
+
+func firstError(results []client.Result) error {
+	if len(results) == 0 {
+		return nil
+	}
+	return results[0].Err
+}
+
+func (d *Desk) outcomeOf(changes client.Bundle, results []client.Result, worst error) Outcome {
+	o := Outcome{Details: []string{}, Receipts: []bridge.Attachment{}}
+	saved := 0
+	for i, result := range results {
+		if result.Err == nil {
+			saved++
+		}
+		says := d.inWords(result)
+		if len(changes) > 1 {
+			o.Details = append(o.Details, fmt.Sprintf("Change %d: %s", i+1, says))
+		}
+		if o.Says = says; result.Receipt != nil {
+			o.Receipts = append(o.Receipts, bridge.Attachment{Name: fmt.Sprintf("entry-%d.tlog-proof", result.Receipt.Index), Data: result.Receipt.Marshal()})
+		}
+	}
+	if len(results) == 0 {
+		o.Says = d.inWords(client.Result{Err: worst})
+	} else if len(changes) > 1 {
+		o.Says = fmt.Sprintf("%d of the %d changes are saved.", saved, len(changes))
+	}
+	switch outcome := client.OutcomeOf(worst); {
+	case worst == nil:
+		o.Outcome = "saved"
+	case outcome == api.Unknown:
+		o.Outcome = "unknown"
+		o.Details = append(o.Details, "This browser remembers it. Submitting it again is safe, and settles it.")
+	case outcome == api.Saved || saved > 0:
+		o.Outcome = "impaired"
+	default:
+		o.Outcome = "refused"
+	}
+	if fence := d.client.Fence(); fence != nil && worst != nil {
+		o.Details = append(o.Details, sentence(fence.Warning()))
+	}
+	return o
+}
+
+func (d *Desk) inWords(result client.Result) string {
+	if unknown, ok := errors.AsType[*client.UnknownError](result.Err); ok {
+		return "It may or may not be saved. " + reworded{unknown.Cause}.Error()
+	}
+	if refusal, ok := errors.AsType[*client.RefusedError](result.Err); ok && refusal.Temporary {
+		return sentence(refusal.Reason) + " It may be accepted later as it is."
+	} else if ok {
+		return sentence(refusal.Reason)
+	}
+	if result.Err != nil {
+		return sentence(result.Err.Error())
+	}
+	says := fmt.Sprintf("Saved as entry %d", result.Receipt.Index)
+	if proven, err := result.Receipt.Verify(d.client.Chain()); err == nil { // as the client has checked
+		says += fmt.Sprintf(", in a checkpoint that %d witnesses and %d mirrors cosigned", proven.Witnesses, proven.Mirrors)
+	}
+	return says + "."
+}
+
+// noteLaterWrite keeps a person from taking a change that was saved long ago for the present state.
+func (d *Desk) noteLaterWrite(ctx context.Context, o *Outcome, change *client.Change, index uint64) {
+	later, err := d.client.WrittenOver(ctx, change, index)
+	if err != nil {
+		o.Details = append(o.Details, "No replica showed whether a later entry has written over it, so look at the history.")
+	} else if later != 0 {
+		o.Outcome = "impaired"
+		o.Details = append(o.Details, fmt.Sprintf("Entry %d has written to the same thing since. If you still want this change, draft it again.", later))
+	}
+}
+
+type UnsettledList struct {
+	Drafts []Unsettled `json:"drafts"`
+}
+
+type Unsettled struct {
+	Draft string `json:"draft"`
+	Says  string `json:"says"`
+}
+
+// unsettled asks no replica, since it matters most when none answers.
+func (d *Desk) unsettled(context.Context, bridge.Nothing) (UnsettledList, error) {
+	changes, err := d.client.Pending().Changes()
+	slices.SortFunc(changes, func(a, b *client.Change) int {
+		return cmp.Or(cmp.Compare(a.Stamp.Seen, b.Stamp.Seen), cmp.Compare(a.Stamp.Seq, b.Stamp.Seq))
+	})
+	changes = slices.CompactFunc(changes, func(a, b *client.Change) bool { return a.ID() == b.ID() })
+	list := UnsettledList{Drafts: []Unsettled{}}
+	for len(changes) > 0 {
+		n := lengthOfClaim(changes)
+		kept := &draft{changes: slices.Clone(changes[:max(n, 1)]), isClaim: n > 0}
+		list.Drafts = append(list.Drafts, Unsettled{d.put(kept).Draft, capital(changes[0].Op.String())})
+		changes = changes[len(kept.changes):]
+	}
+	return list, err
+}
+
+// lengthOfClaim returns how many of the first changes are one claim, or 0.
+func lengthOfClaim(changes client.Bundle) int {
+	n := 1 + slices.IndexFunc(changes, func(c *client.Change) bool { return c.Op.Code() == entry.CodeSetFields })
+	if file, err := custody.NewFile(changes[:n]); err != nil || !file.IsClaim {
+		return 0
+	}
+	return n
+}
+
+func (d *Desk) forget(_ context.Context, of *draft, _ DraftRequest) (bridge.Nothing, error) {
+	changes := bare(of.changes)
+	for _, change := range changes {
+		change.InDoubt = false
+	}
+	return bridge.Nothing{}, d.settle(&draft{changes: changes, isClaim: of.isClaim}, changes, nil)
+}

@@ -1,0 +1,110 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
+)
+
+// holders looks each holder up once, and keeps its first error.
+type holders struct {
+	ctx    context.Context
+	client *client.Client
+	known  map[entry.HolderID]*state.Holder
+	err    error
+}
+
+func (d *Desk) holders(ctx context.Context) *holders {
+	return &holders{ctx: ctx, client: d.client, known: map[entry.HolderID]*state.Holder{}}
+}
+
+// get returns an empty holder if there is none, or after a failure.
+func (h *holders) get(id entry.HolderID) *state.Holder {
+	if h.known[id] == nil && h.err == nil {
+		answer, err := h.client.LookupAll(h.ctx, state.Query{Kind: state.QueryHolder, Holder: id})
+		if h.err = err; err == nil {
+			h.known[id] = answer.Holder
+		}
+	}
+	return cmp.Or(h.known[id], &state.Holder{ID: id})
+}
+
+var plainHandle = regexp.MustCompile(`^[A-Za-z0-9][\w.-]{0,63}$`)
+
+// name is a handle that cannot pass for other words, or for the pool. An intruder can log any text as one.
+func (h *holders) name(id entry.HolderID) string {
+	if id == entry.Pool {
+		return "the pool"
+	}
+	handle := h.get(id).Handle
+	switch {
+	case handle == "":
+		return id.Short()
+	case plainHandle.MatchString(handle) && !rules.NamesThePool(handle):
+		return handle
+	}
+	return fmt.Sprintf("%s (whose handle is %+.64q)", id.Short(), handle)
+}
+
+// says is what a change does, with names for its parties.
+func (h *holders) says(change *entry.Change) string {
+	names := map[string]string{}
+	for _, id := range change.Op.Parties() {
+		if _, shared := names[id.Short()]; shared {
+			return change.Op.String()
+		}
+		names[id.Short()] = h.name(id)
+	}
+	return withNames(change.Op.String(), names)
+}
+
+// A word of an operation is a quoted value, a field's name with its =, or anything else between blanks and punctuation.
+var word = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[\w-]+=?`)
+
+// withNames replaces whole words only, so that a field which quotes a party's id is shown as it will be written.
+func withNames(says string, names map[string]string) string {
+	return word.ReplaceAllStringFunc(says, func(w string) string { return cmp.Or(names[w], w) })
+}
+
+// visible spells out each character that would draw nothing, or reorder the text around it.
+func visible(text string) string {
+	var out strings.Builder
+	for _, r := range text {
+		if r == '\n' || unicode.IsGraphic(r) && !unicode.In(r, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector) {
+			out.WriteRune(r)
+		} else {
+			out.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
+		}
+	}
+	return out.String()
+}
+
+var firstWord = regexp.MustCompile(`^[a-z']+[ ,:]`)
+
+// capital begins text with a capital, unless it begins with a key, a range or the like.
+func capital(text string) string {
+	if firstWord.MatchString(text) {
+		text = strings.ToUpper(text[:1]) + text[1:]
+	}
+	return visible(text)
+}
+
+// sentence makes a message of the command line's style ready to show.
+func sentence(text string) string { return strings.TrimSuffix(capital(text), ".") + "." }
+
+func each(texts []string, reword func(string) string) []string {
+	out := make([]string, len(texts))
+	for i, text := range texts {
+		out[i] = reword(text)
+	}
+	return out
+}
