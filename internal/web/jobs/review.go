@@ -14,7 +14,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/custody"
 	"meridian.example/cadastre/internal/registry/routes"
-	"meridian.example/cadastre/internal/registry/sending"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -120,7 +119,8 @@ func (d *Desk) describe(ctx context.Context, of *draft, signer *sig.PublicKey) (
 }
 
 func (d *Desk) reviewChanges(ctx context.Context, of *draft, signer *sig.PublicKey) (Review, error) {
-	if err := sending.MarkSent(d.client, of.changes); err != nil {
+	sent, err := d.client.Pending().Sent()
+	if err != nil {
 		return Review{}, err
 	}
 	reviews, err := d.client.Reviews(ctx, of.changes)
@@ -128,7 +128,7 @@ func (d *Desk) reviewChanges(ctx context.Context, of *draft, signer *sig.PublicK
 		return Review{}, err
 	}
 	known := d.holders(ctx)
-	r := Review{Signed: []Signer{}, Missing: []string{}, Unsettled: slices.ContainsFunc(of.changes, func(c *client.Change) bool { return c.InDoubt })}
+	r := Review{Signed: []Signer{}, Missing: []string{}}
 	r.Kind, r.Title = titleOf(known, of)
 	for i, change := range of.changes {
 		r.Effects = append(r.Effects, effectOf(known, change, reviews[i]))
@@ -139,6 +139,8 @@ func (d *Desk) reviewChanges(ctx context.Context, of *draft, signer *sig.PublicK
 	if of.isClaim && !slices.ContainsFunc(r.Signed, func(s Signer) bool { return s.Key == of.claimant().String() }) {
 		r.Missing = slices.Insert(r.Missing, 0, "The key that claims it")
 	}
+	// Anyone can write in a file that it was sent, and that must not keep a draft from being signed.
+	r.Unsettled = slices.ContainsFunc(of.changes, func(c *client.Change) bool { return sent[c.ID()] || c.InDoubt && len(r.Missing) == 0 })
 	if signer != nil {
 		note, err := d.mayBeSigned(ctx, known, of, *signer)
 		if r.CanSign = err == nil; err != nil {

@@ -120,32 +120,24 @@ func (d *Desk) keep(changes client.Bundle) (err error) {
 func (d *Desk) settle(of *draft, changes client.Bundle, results []client.Result) error {
 	var saved, others client.Bundle
 	for i, change := range changes {
-		switch {
-		case i >= len(results) && change.InDoubt, i < len(results) && client.OutcomeOf(results[i].Err) == api.Unknown:
-			of.changes[i].InDoubt = true
-			continue
-		case i >= len(results) && client.OutcomeOf(firstError(results)) == api.Unknown: // it waits for the first
-			continue
+		// The rest of a claim is sent only once its first change is saved, and so shares that one's doubt.
+		if len(results) > 0 {
+			change.InDoubt = client.OutcomeOf(results[min(i, len(results)-1)].Err) == api.Unknown
+		}
+		switch of.changes[i].InDoubt = change.InDoubt; {
+		case change.InDoubt:
 		case i < len(results) && results[i].Err == nil:
 			saved = append(saved, change)
 		default:
 			others = append(others, change)
 		}
-		of.changes[i].InDoubt = false
 	}
 	pending := d.client.Pending()
 	err := errors.Join(pending.SettleMany(saved, true), pending.SettleMany(others, false))
 	if of.isClaim {
-		err = errors.Join(err, sending.SettleTurns(d.client, changes, results))
+		err = errors.Join(err, sending.SettleTurns(d.client, changes, nil))
 	}
 	return err
-}
-
-func firstError(results []client.Result) error {
-	if len(results) == 0 {
-		return nil
-	}
-	return results[0].Err
 }
 
 func (d *Desk) outcomeOf(changes client.Bundle, results []client.Result, worst error) Outcome {
