@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/command"
+	"meridian.example/cadastre/internal/registry/drafter"
 )
 
 func contactGroup() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/state"
 )

@@ -36,8 +36,8 @@ func (a answers) published() (names []string) {
 
 var labels = map[precheck.Consent]string{
 	precheck.Replace:         "Replace it",
-	precheck.KeepAssignments: "Pass the assignments on to the new holder",
-	precheck.DropAssignments: "Delete the assignments and routes",
+	precheck.KeepAssignments: "Keep them, for the new holder",
+	precheck.DropAssignments: "Drop them with the transfer",
 	precheck.Publish:         "Publish them for good",
 }
 

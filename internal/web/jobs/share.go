@@ -11,13 +11,13 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/internal/registry/precheck"
 	"meridian.example/cadastre/internal/web/bridge"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
