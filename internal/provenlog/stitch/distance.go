@@ -79,18 +79,36 @@ func (p *Pool) distantClaim(source int, s Span) Hash {
 }
 
 // fromAfar tries the cheap ways to get a chunk of which a distant source is the next to be asked.
-func (r *Reader) fromAfar(source int, s Span, want Hash) (Chunk, bool) {
+func (r *Reader) fromAfar(s Span, want Hash) (Chunk, bool) {
 	if r.tree.pool.hasHoleIn(s.First / ChunkSize) {
 		return Chunk{}, false
 	}
-	if own, end := r.tree.pool.ownStart(s); own != nil {
-		start, _ := own.NewReader()(s.First, int(end-s.First))
-		rest, unread := r.tree.pool.sources[source].NewReader()(end, int(s.End-end))
-		if entries, outcome := r.compare(slices.Concat(start, rest), unread, s, want); outcome == True {
-			return Chunk{Span: s, Entries: entries, Source: source}, true
-		}
+	if c, ok := r.afterOwnStart(s, want); ok {
+		return c, true
 	}
 	return r.mended(s, want) // As it is stored, a chunk is smaller than its tiles, and takes one request.
+}
+
+// afterOwnStart fetches only what the own copy lacks of a chunk. It asks every distant source for
+// that much before any is asked for more, or one liar would have each turn of a follower fetch all of it.
+func (r *Reader) afterOwnStart(s Span, want Hash) (Chunk, bool) {
+	pool := r.tree.pool
+	own, end := pool.ownStart(s)
+	if own == nil {
+		return Chunk{}, false
+	}
+	start, _ := own.NewReader()(s.First, int(end-s.First))
+	for _, i := range pool.order {
+		src := pool.sources[i]
+		if placeOf(src) != Distant || src.Size() < s.End || !mayHold(src, s, want) {
+			continue
+		}
+		rest, unread := src.NewReader()(end, int(s.End-end))
+		if entries, outcome := r.compare(slices.Concat(start, rest), unread, s, want); outcome == True {
+			return Chunk{Span: s, Entries: entries, Source: i}, true
+		}
+	}
+	return Chunk{}, false
 }
 
 // ownStart returns the reader's own copy, and up to where to read it, if that

@@ -138,7 +138,7 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 			}
 			if likely && !triedAfar && placeOf(src) == Distant {
 				triedAfar = true
-				if whole, ok := r.fromAfar(i, s, want); ok {
+				if whole, ok := r.fromAfar(s, want); ok {
 					return whole.alsoFailed(c.Failed)
 				}
 			}
