@@ -34,6 +34,9 @@ type keeper struct {
 	*owncopy.Copy
 	// copied says of each open source whether what it gives is kept.
 	copied []bool
+	// remote says of each whether it is a node, and answers stand in for what those give and there is no room for.
+	remote  []bool
+	answers answers
 	// background, unless nil, is offered what the other sources give.
 	background *owncopy.Background
 	// relied has the number of each whole chunk that Kept has vouched for.
@@ -41,9 +44,9 @@ type keeper struct {
 }
 
 func newKeeper(s Sources, opened []*Source) *keeper {
-	k := &keeper{Copy: owncopy.Open(s.OwnCopy)}
+	k := &keeper{Copy: owncopy.Open(s.OwnCopy), answers: answers{path: filepath.Clean(s.OwnCopy) + unkeptSuffix}}
 	for _, src := range opened {
-		k.copied = append(k.copied, src.Remote || s.CopyLocal == CopyAll)
+		k.copied, k.remote = append(k.copied, src.Remote || s.CopyLocal == CopyAll), append(k.remote, src.Remote)
 		if src.Remote {
 			src.ownHashes = k.Hash
 		}
@@ -78,7 +81,9 @@ func (k *keeper) keepRead(tree *stitch.Tree, c stitch.Chunk) {
 func (k *keeper) keepFound(tree *stitch.Tree, chunk uint64, root merkle.Hash, found stored.Found) {
 	switch {
 	case k.takes(found.Source):
-		k.KeepPacked(tree.Size(), chunk, root, *found.Packed)
+		if k.KeepPacked(tree.Size(), chunk, root, *found.Packed); k.remote[found.Source] && !k.Claims(chunk, root) {
+			k.answers.add(root, found.Packed)
+		}
 	// A chunk that some source failed to give is left for the next audit to read, whose findings then name that source.
 	case k != nil && k.background != nil && len(found.Damaged)+len(found.Doubted) == 0 && !k.Claims(chunk, root):
 		k.background.Offer(tree.Size(), chunk, root, found.Packed)

@@ -26,8 +26,11 @@ func (l *Log) ProveRest(ctx context.Context) error {
 	return l.proveBut(ctx, func(uint64) bool { return false })
 }
 
-// ProveUnkept is ProveRest without the chunks that are Kept.
-func (l *Log) ProveUnkept(ctx context.Context) error { return l.proveBut(ctx, l.Kept) }
+// ProveUnkept is ProveRest without the chunks that are Kept, or that a node shows to be as they were when there was no room to keep them.
+func (l *Log) ProveUnkept(ctx context.Context) error {
+	answered := l.answered(ctx)
+	return l.proveBut(ctx, func(n uint64) bool { return answered[n] || l.Kept(n) })
+}
 
 func (l *Log) proveBut(ctx context.Context, skip func(chunk uint64) bool) error {
 	var rest []uint64

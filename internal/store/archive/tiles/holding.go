@@ -54,16 +54,27 @@ type HoldingProof [sha256.Size]byte
 // OfStored returns what gives the proofs for the chunks of segment n as they are stored, by their numbers and hashes.
 func (c Challenge) OfStored(disk *segment.Dir, n uint64) func(chunk uint64, root merkle.Hash) HoldingProof {
 	words, err := disk.Dictionary(n)
-	start, packed := sha256.Sum256(append(c.Nonce[:], words[:min(c.Words, len(words))]...)), new(segment.Packed)
+	start, packed := c.over(words[:min(c.Words, len(words))]), new(segment.Packed)
 	return func(chunk uint64, root merkle.Hash) HoldingProof {
 		if err != nil || disk.Pack(chunk, root, packed) != nil {
 			return HoldingProof{}
 		}
-		h := sha256.New()
-		h.Write(start[:])
-		h.Write(packed.Blocks)
-		return HoldingProof(h.Sum(nil))
+		return hashOfBoth(start, packed.Blocks)
 	}
+}
+
+// OfPacked returns the proof for a chunk as it is stored, if Words is the length of its own.
+func (c Challenge) OfPacked(p *segment.Packed) HoldingProof {
+	return hashOfBoth(c.over(p.Words), p.Blocks)
+}
+
+func (c Challenge) over(words []byte) [sha256.Size]byte { return hashOfBoth(c.Nonce, words) }
+
+func hashOfBoth(start [sha256.Size]byte, rest []byte) [sha256.Size]byte {
+	h := sha256.New()
+	h.Write(start[:])
+	h.Write(rest)
+	return [sha256.Size]byte(h.Sum(nil))
 }
 
 // OfEntries returns the proof for a chunk whose blocks read gives, or zero if one of its entries is nil.
