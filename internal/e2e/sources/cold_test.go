@@ -208,7 +208,8 @@ func TestAColdCheck(t *testing.T) {
 		s.laptop(t, newer).testLettingGo()
 		s.laptop(t).testLettingGo()
 	})
-	t.Run("waits for the ruling with entries, and no state", func(t *testing.T) { s.laptop(t, older, newer).testWaiting() })
+	t.Run("waits for the ruling with the entries first", func(t *testing.T) { s.laptop(t, older, newer).testWaiting() })
+	t.Run("fetches one base however long it waits", func(t *testing.T) { s.laptop(t, older, newer).testWaitingLong() })
 	t.Run("chooses again when the ruling moves meanwhile", func(t *testing.T) { s.laptop(t, newer).testMovedRuling() })
 	t.Run("passes over a base that is of no use", func(t *testing.T) { s.testUselessBases(t) })
 	t.Run("leaves a false base to those who believe it", func(t *testing.T) { s.testFalseBase(t) })
@@ -305,6 +306,33 @@ func (l *laptop) testWaiting() {
 	ok(standby.Follow(l.t.Context(), waiting))
 	standby.Wait()
 	l.want(a.From.Findings, olderBase, 4)
+}
+
+// testWaitingLong gives a ruling that the newer base would do for, once the check is ready without one.
+func (l *laptop) testWaitingLong() {
+	a := l.trustee()
+	waiting, arrived := context.WithCancel(l.t.Context())
+	var hasRuling atomic.Bool
+	var before atomic.Int64
+	a.Log = progress.New(sayer(func(line string) {
+		if strings.Contains(line, "ready:") && !hasRuling.Load() {
+			before.Store(l.pulledOfBases.Load())
+			hasRuling.Store(true)
+		} else if strings.Contains(line, "ready:") || strings.Contains(line, "WARNING") {
+			arrived()
+		}
+	}))
+	standby := &recheck.Standby{Auditor: a, AwaitsRuling: func() bool { return !hasRuling.Load() }, Draft: func() (ruling.Draft, error) {
+		if hasRuling.Load() {
+			return ruling.DraftOf(rules.Ruling{Void: []rules.Void{l.late}}), nil
+		}
+		return ruling.Draft{}, nil
+	}}
+	ok(standby.Follow(l.t.Context(), waiting))
+	standby.Wait()
+	if l.want(a.From.Findings, olderBase, 4); len(a.From.Findings.Ruling.Void) != 1 || l.pulledOfBases.Load() != before.Load() {
+		l.t.Errorf("it pulled %d bytes of bases before the ruling, and %d in all", before.Load(), l.pulledOfBases.Load())
+	}
 }
 
 // testMovedRuling holds back every chunk while the ruling reaches before the base, and moves it once one is asked for.

@@ -65,6 +65,7 @@ func (a *Auditor) startsOf(ctx context.Context, r *Result, drafted *trust.Record
 		a.Bases.Ask(ctx, a.Log)
 		starts = job.Starts(a.Bases.Word())
 	}
+	a.preferStocked(r.Head.Tree, starts)
 	return job, starts
 }
 

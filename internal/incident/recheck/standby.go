@@ -21,6 +21,8 @@ import (
 const (
 	// followEvery is short, so that the last entries are fetched while the record is still being drafted.
 	followEvery = 3 * time.Second
+	// idleEvery takes its place until the ruling comes. Each turn hears every cosigner, whatever is new.
+	idleEvery = 30 * time.Second
 	// lookEvery is how often the draft is read.
 	lookEvery = 250 * time.Millisecond
 	// shortTurn allows for settling a head over a distant link.
@@ -92,7 +94,7 @@ func (s *Standby) pause(waiting context.Context, last ruling.Draft) bool {
 	if s.closing != nil && s.trouble == "" {
 		return waiting.Err() == nil
 	}
-	for range followEvery / lookEvery {
+	for waited := time.Duration(0); waited < followEvery || waited < idleEvery && s.isReady && s.trouble == "" && s.awaitsRuling(); waited += lookEvery {
 		if now, _ := s.Draft(); now.Digest() != last.Digest() || !sleep.For(waiting, lookEvery) { // the turn reports a bad draft
 			break
 		}
@@ -114,13 +116,17 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	// To settle the head takes seconds over a distant link, so what does not need it is done meanwhile.
 	var meanwhile sync.WaitGroup
 	var ruled *audit.Result
-	stocksUp := a.From == nil && s.AwaitsRuling != nil && s.AwaitsRuling()
+	settling, stopSettling := context.WithCancel(ctx)
+	stocksUp := a.From == nil && s.awaitsRuling()
 	if ahead := a; stocksUp {
 		meanwhile.Go(func() { ahead.AskForBases(ctx) })
 	} else if s.canRuleAhead(&a) {
 		meanwhile.Go(func() { ruled, _ = s.catchUp(ctx, &ahead, s.head) }) // the turn itself meets any failure again
+	} else if a.From == nil && s.head != nil && a.Bases.KnowsAny() {
+		meanwhile.Go(func() { ahead.StockUpToRuling(ctx, settling, s.head) })
 	}
 	head, err := a.SavedHead(ctx)
+	stopSettling()
 	if settled(); err != nil {
 		cancel()
 		meanwhile.Wait()
@@ -128,11 +134,8 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	}
 	meanwhile.Wait()
 	s.holdHead(head, cancel)
-	if a.From = cmp.Or(ruled, a.From); stocksUp {
-		isWanted := func() bool { return waiting.Err() == nil && s.AwaitsRuling() }
-		if a.StockUp(ctx, head, isWanted); a.Bases.KnowsAny() && !isWanted() {
-			return nil
-		}
+	if a.From = cmp.Or(ruled, a.From); stocksUp && !s.stockUp(ctx, waiting, &a) && a.Bases.KnowsAny() {
+		return nil
 	}
 	r, err := s.catchUp(ctx, &a, head)
 	if errors.Is(err, errOtherReach) {
@@ -160,6 +163,23 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	}
 	s.saveIfDue(r)
 	return nil
+}
+
+func (s *Standby) awaitsRuling() bool { return s.AwaitsRuling != nil && s.AwaitsRuling() }
+
+// stockUp fetches what a ruling is likely to need, until that comes or waiting ends. It reports whether neither has happened.
+func (s *Standby) stockUp(ctx, waiting context.Context, a *audit.Auditor) bool {
+	wanted, stop := context.WithCancel(waiting)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		defer stop()
+		for s.awaitsRuling() && sleep.For(wanted, lookEvery) {
+		}
+	})
+	a.StockUp(ctx, wanted, s.head)
+	stop()
+	watching.Wait()
+	return waiting.Err() == nil && s.awaitsRuling()
 }
 
 // sayIfReady tells the trustee, once, that the fence may be signed. A turn ends at the head with which it began, and
