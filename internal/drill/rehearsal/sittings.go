@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/cluster"
@@ -157,22 +159,40 @@ func (b *board) keepBases(kept, made basestore.Folder) error {
 	if b.result.Base == 0 {
 		useful = useful[len(useful)-1:] // for the next sitting
 	}
-	b.baseBytes = 0
 	for _, base := range useful {
-		for _, piece := range base.Pieces {
-			packed, err := kept.Packed(piece)
-			if err != nil {
-				if packed, err = made.Packed(piece); err == nil {
-					err = kept.PutPacked(piece, packed)
-				}
-			}
-			if err != nil {
-				return fmt.Errorf("keeping the base at entry %d: %w", base.Tree.Size, err)
-			}
-			if base.Tree.Size == b.result.Base {
-				b.baseBytes += uint64(len(packed))
-			}
+		bytes, err := copyPieces(base, made, kept)
+		if err != nil {
+			return fmt.Errorf("keeping the base at entry %d: %w", base.Tree.Size, err)
+		}
+		if base.Tree.Size == b.result.Base {
+			b.baseBytes = bytes
 		}
 	}
 	return kept.KeepOnlyPieces(useful)
+}
+
+// copyPieces packs a base as tightly as a trustee sends it, which takes minutes on one core, and returns its bytes.
+func copyPieces(base *bases.Base, from, to basestore.Folder) (bytes uint64, _ error) {
+	var packing errgroup.Group
+	packing.SetLimit(runtime.NumCPU())
+	for _, piece := range to.Lacks(base) {
+		packing.Go(func() error {
+			packed, err := from.Packed(piece)
+			if err != nil {
+				return err
+			}
+			return to.PutPacked(piece, packed)
+		})
+	}
+	if err := packing.Wait(); err != nil {
+		return 0, err
+	}
+	for _, piece := range base.Pieces {
+		info, err := os.Stat(to.PiecePath(piece.Hash))
+		if err != nil {
+			return 0, err
+		}
+		bytes += uint64(info.Size())
+	}
+	return bytes, nil
 }
