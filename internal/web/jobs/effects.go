@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/state"
@@ -47,6 +48,7 @@ func effectOf(known *holders, change *client.Change, r *client.Review) Effect {
 	switch op := change.Op.(type) {
 	case *entry.Transfer:
 		e.addTransfer(known, op, r)
+		e.warnOfWithdrawal(known, change)
 	case *entry.Enrol:
 		e.addFields(op.Fields, nil)
 	case *entry.SetFields:
@@ -59,7 +61,7 @@ func effectOf(known *holders, change *client.Change, r *client.Review) Effect {
 		for _, id := range change.Parties() {
 			e.add("Holder", known.described(id))
 		}
-		e.warnOfContact(known, op)
+		e.addContact(known, op)
 	}
 	if len(r.PagedMembers) > 0 {
 		e.add("Members", strings.Join(r.PagedMembers, " "))
@@ -102,6 +104,21 @@ func (e *Effect) addTransfer(known *holders, op *entry.Transfer, r *client.Revie
 		e.add("Lapses", "Never")
 	} else {
 		e.add("Lapses", time.Unix(int64(min(op.Expires, 1<<37)), 0).UTC().Format(time.DateOnly))
+	}
+}
+
+// warnOfWithdrawal looks only among the parties' latest changes, and passes over a failure. The leader refuses such a transfer in any case.
+func (e *Effect) warnOfWithdrawal(known *holders, transfer *client.Change) {
+	const latest = 20
+	for _, id := range transfer.Parties() {
+		h, err := known.client.History(known.ctx, history.Subject{Holder: id}, history.Newest, latest)
+		for i := 0; err == nil && i < len(h.Items); i++ {
+			if item := h.Items[i]; item.Change != nil && item.Standing != history.SetAside {
+				if op, ok := item.Change.Op.(*entry.Withdraw); ok && op.Holder == id && op.Transfer == transfer.ID() {
+					e.Warnings = append(e.Warnings, fmt.Sprintf("Entry %d withdraws this transfer, for %s.", item.Index, known.name(id)))
+				}
+			}
+		}
 	}
 }
 
@@ -165,14 +182,18 @@ func valuesOf(pieces []map[string]string, name string) []string {
 	return slices.Sorted(maps.Keys(values))
 }
 
-func (e *Effect) warnOfContact(known *holders, op entry.Op) {
+func (e *Effect) addContact(known *holders, op entry.Op) {
 	switch op := op.(type) {
 	case *entry.AddContact:
 		if op.Holder == entry.Pool {
 			e.Warnings = append(e.Warnings, "This makes the key one of the registrar's.")
 		}
 	case *entry.RemoveContact:
-		if details := known.get(op.Holder).Contact(op.Key).Details; !details.Hash.IsZero() {
+		contact := known.get(op.Holder).Contact(op.Key)
+		if contact.Live {
+			e.Losses = append(e.Losses, "This key's roles: "+contact.Roles.Within(contact.Range)+".")
+		}
+		if details := contact.Details; !details.Hash.IsZero() {
 			e.Warnings = append(e.Warnings, "This contact's personal data stays on file. To erase it: "+drafter.CommandToErase(op.Holder, details))
 		}
 	}
