@@ -45,6 +45,7 @@ func TestAFollowerNeverServesARobbery(t *testing.T) {
 		if text := s.succeed("history", "--trust", s.Trust, "--replica", n.URL, address); strings.Contains(text, loot.Thief) || !strings.Contains(text, "ALARM") {
 			t.Errorf("%s's history:\n%s", n.Name, text)
 		}
+		s.awaitFeed(n, stolen.Handle, "ALARM: the registry", loot.Thief)
 		if health := string(site.Get(n.URL + api.PathHealth)); health != api.HealthAlarm {
 			t.Errorf("%s's health is %q", n.Name, health)
 		}
@@ -82,6 +83,7 @@ func TestAFollowerNeverServesARobbery(t *testing.T) {
 		s.await(n, "serving the certificate and the verdicts", func(api.Status) bool {
 			return isServed(n.URL+"/certificates/2") && isServed(n.URL+api.PathHistory+"?q="+address)
 		})
+		s.awaitFeed(n, stolen.Handle, "UNDONE: transfer "+stolen.Range.String()+" from "+stolen.Handle+" to "+loot.Thief, "ALARM")
 	}
 	if log := string(site.Must(os.ReadFile(s.first.Log))); strings.Count(log, "checking the whole log") != 1 {
 		t.Errorf("the legitimate state was not the recovered one:\n%s", log)

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/node/follower/chronicle"
 	"meridian.example/cadastre/internal/node/server/logindex"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/store/archive"
@@ -44,6 +45,7 @@ type checker struct {
 	disk      *store
 	index     *logindex.Index
 	readers   *backend
+	chronicle *chronicle.Chronicle
 	log       *slog.Logger
 
 	// shown is the newest checkpoint that readers may have seen, in this run or an earlier one.
@@ -60,6 +62,7 @@ func (c *checker) resume(ctx context.Context) {
 	if c.legitimate = c.sealed; c.sealed.note == nil {
 		return
 	}
+	c.tellChronicle()
 	// The stored state may be older than a recovery that was served. It is then only where the replay begins, and reach raises any later alarm.
 	if !c.shown.verifiedBy(c.archive.Chain()).recoveredSince(c.sealed.cosigned) {
 		c.raise(c.disk.storedAlarm(c.sealed.chain))
@@ -136,7 +139,13 @@ func (c *checker) showIfSealed(p position) bool {
 		return false
 	}
 	c.sealed = p
+	c.tellChronicle()
 	return true
+}
+
+func (c *checker) tellChronicle() {
+	p := c.sealed
+	c.chronicle.Reach(chronicle.Position{Number: p.number, Cosigned: p.time, Chain: p.chain, State: p.state})
 }
 
 // raise holds the answers at an alarm, which may be nil, unless they are held at an earlier one.

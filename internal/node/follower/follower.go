@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 
 	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/follower/chronicle"
+	"meridian.example/cadastre/internal/node/follower/holderfeed"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/logindex"
 	"meridian.example/cadastre/internal/node/witness/cosign"
@@ -41,6 +44,8 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
+const chronicleDir = "chronicle"
+
 // A failed checkpoint is followed by a pause of retryPause, or as long as the attempt took.
 const retryPause = 250 * time.Millisecond
 
@@ -64,13 +69,15 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	index := logindex.New(cfg.Dir, a.Log.Local())
 	shown := disk.loadShown()
 	readers := &backend{LogReader: server.LogReader{Log: a.Log}, upstreams: up, floor: shown.number, feeds: cfg.Feeds, log: cfg.Logger}
-	c := &checker{archive: a, upstreams: up, disk: disk, index: index, readers: readers, shown: shown, log: cfg.Logger}
+	notes := chronicle.Open(filepath.Join(cfg.Dir, chronicleDir), readers, cfg.Logger)
+	c := &checker{chronicle: notes, archive: a, upstreams: up, disk: disk, index: index, readers: readers, shown: shown, log: cfg.Logger}
 
 	cfg.Server.Logger, cfg.Server.Index = cfg.Logger, index
 	srv := server.NewReadOnly(readers, cfg.Server)
 	srv.HandleArchive(a.Dir, a.HandlerAt(func(sig.PublicKey) bool { return false }, readers.checkpoint))
 	srv.HandleDisk(certificates.Path, certificates.Handler(a.Dir, a.Chain))
 	srv.HandleDisk(statesync.Path, statesync.NewServer(readers.offeredState))
+	holderfeed.Serve(srv, notes)
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return srv.Serve(ctx, cfg.Public) })
 	for _, frontend := range cfg.Frontends {
@@ -83,6 +90,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	tasks.Go(func() { up.keepSeekingLastRound(ctx, cfg.Feeds.IsAhead) })
 	tasks.Go(func() { follow(ctx, c, up, cfg.StartFrom) })
 	tasks.Go(func() { readers.keepCurrent(ctx) })
+	tasks.Go(func() { notes.Run(ctx) })
 	tasks.Go(func() { a.Maintain(ctx) })
 	tasks.Go(func() { srv.KeepIndex(ctx, a.Complete) })
 	tasks.Go(func() { certificates.Keep(ctx, cfg.Dir, a.Chain, up.urls, cfg.Logger) })

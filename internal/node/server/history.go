@@ -39,10 +39,26 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	if s.index == nil {
-		return ErrNotHeld
+	page, err := s.SearchHistory(ctx, v, q)
+	if err != nil {
+		return err
 	}
-	var page *history.Page
+	return OnCore(ctx.Conn(), func() error {
+		v.markDoubts(ctx)
+		if format != formatBinary {
+			return writeJSON(ctx, page)
+		}
+		ctx.SetContentType(typeBinary)
+		ctx.SetBody(page.Binary())
+		return nil
+	})
+}
+
+// SearchHistory returns a page of history at a view, and charges the caller for it.
+func (s *Server) SearchHistory(ctx *fasthttp.RequestCtx, v *Served, q logindex.Request) (page *history.Page, err error) {
+	if s.index == nil {
+		return nil, ErrNotHeld
+	}
 	var read int
 	// The cost is known only afterwards, so it is the turn that protects others.
 	search := func() error {
@@ -73,28 +89,20 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 		err = second()
 	}
 	if errors.Is(err, ErrNotHeld) {
-		return errUnsearched
+		return nil, errUnsearched
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// A follower may still have entries that were given up, which clients before 0.13.0 would call kept.
 	page.Entries = slices.DeleteFunc(page.Entries, func(l history.Logged) bool {
 		hole, found := v.Chain.UpTo(v.Number.Epoch).HoleFrom(l.Index)
 		return found && hole.First <= l.Index
 	})
-	return OnCore(ctx.Conn(), func() error {
-		if !Spend(ctx.Conn(), historyCost(page, read)) {
-			return errRate
-		}
-		v.markDoubts(ctx)
-		if format != formatBinary {
-			return writeJSON(ctx, page)
-		}
-		ctx.SetContentType(typeBinary)
-		ctx.SetBody(page.Binary())
-		return nil
-	})
+	if !Spend(ctx.Conn(), historyCost(page, read)) {
+		return nil, errRate
+	}
+	return page, nil
 }
 
 // historyCost is what a page counts as, in lookups, if so many entries were read for it.

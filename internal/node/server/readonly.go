@@ -18,6 +18,18 @@ func NewReadOnly(backend Reader, config Config) *Server {
 	return s
 }
 
+// HandleReading serves each GET under prefix from the newest view. An *api.Error reaches the client. Call it before Serve.
+func (s *Server) HandleReading(prefix string, handle func(*fasthttp.RequestCtx, *Served) error) {
+	r := route{fasthttp.MethodGet, func(ctx *fasthttp.RequestCtx) error {
+		v, err := s.atLeastMin(ctx)
+		if err != nil {
+			return err
+		}
+		return handle(ctx, v)
+	}}
+	s.Handle(prefix, func(ctx *fasthttp.RequestCtx) { s.run(ctx, r) })
+}
+
 // sendToReplicas leaves the body unread, since it may hold personal data.
 func (s *Server) sendToReplicas(*fasthttp.RequestCtx) error {
 	replicas := "the trust file lists them"

@@ -1,0 +1,71 @@
+package holderfeed
+
+import (
+	"cmp"
+	"fmt"
+	"html"
+	"strings"
+
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/base/printable"
+	"meridian.example/cadastre/sig"
+)
+
+const longestTitle, longestLine = 200, 2 << 10
+
+// withNames says what a change is, with handles for ids. then are its parties' handles of that day, if they are known.
+func (p *page) withNames(item history.Item, then []string) string {
+	var pairs []string
+	for i, party := range item.Change.Op.Parties() {
+		holder, _ := p.view.State.Holder(party) // One that a recovery removed keeps its id.
+		handle := holder.Handle()
+		if i < len(then) {
+			handle = then[i]
+		}
+		pairs = append(pairs, party.Short(), cmp.Or(handle, party.Short()))
+	}
+	return strings.NewReplacer(pairs...).Replace(item.Says)
+}
+
+// whose says for which of a change's parties a key acts today.
+func (p *page) whose(item history.Item, key sig.PublicKey) string {
+	if role := p.view.Chain.Current().Config.RoleOf(key); role != "" {
+		return "(" + role + ")"
+	}
+	for _, party := range item.Change.Parties() {
+		if holder, _ := p.view.State.Holder(party); p.view.State.Contact(party, key).Live {
+			return "(now a contact of " + holder.Handle() + ")"
+		}
+	}
+	return ""
+}
+
+// html is the only place where text becomes markup.
+func (e *event) html() string {
+	var b strings.Builder
+	for _, line := range e.lines {
+		fmt.Fprintf(&b, "<p>%s</p>\n", escape(line))
+	}
+	if len(e.values) == 0 {
+		return b.String()
+	}
+	absent := "<i>none</i>"
+	b.WriteString("<table>\n<tr><th>What</th><th>Before</th><th>After</th></tr>\n")
+	for _, v := range e.values {
+		before := cmp.Or(escape(v.Before), absent)
+		if !e.isKnown {
+			before = "<i>not known</i>"
+		}
+		fmt.Fprintf(&b, "<tr><td>%s</td><td>%s</td><td>%s</td></tr>\n", escape(v.What), before, cmp.Or(escape(v.After), absent))
+	}
+	return b.String() + "</table>\n"
+}
+
+// escape keeps the lines of a repeated field apart.
+func escape(text string) string {
+	lines := strings.Split(text, "\n")
+	for i, line := range lines {
+		lines[i] = html.EscapeString(printable.Text(line))
+	}
+	return strings.Join(lines, "<br>")
+}
