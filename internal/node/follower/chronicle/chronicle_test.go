@@ -17,7 +17,7 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 func noteAt(index uint64, id entry.ID, seen int64) Note {
-	return Note{Index: index, ID: id.Short(), Seen: seen, Values: []Value{{"netname", "OLD", fmt.Sprint(index)}}}
+	return Note{Index: index, ID: id.Short(), Seen: seen, Values: []Value{{What: "netname", After: fmt.Sprint(index)}}}
 }
 
 func TestNotesOutlastARestartAndKeepTheirFirstTime(t *testing.T) {

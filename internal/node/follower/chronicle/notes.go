@@ -26,8 +26,7 @@ const (
 	// blockSize trades the disk's bytes against a feed's cost, since each of its changes may be in another block.
 	blockSize      = 256
 	blocksInFolder = 4096
-	// largestBlock allows for JSON's longest escapes.
-	largestBlock = blockSize * 8 * (mostBytes + 2*longestValue)
+	largestBlock   = 128 << 20
 )
 
 // A Note is what one change did.
@@ -51,6 +50,8 @@ type Value struct {
 	What   string `json:"what"`
 	Before string `json:"before,omitempty"`
 	After  string `json:"after,omitempty"`
+	// Only, if set, is the start of the id of the one holder that the value concerns.
+	Only string `json:"only,omitempty"`
 }
 
 // A skip says when the follower reached a position, without noting the changes before it.

@@ -39,7 +39,7 @@ func (o *observer) apply(act *rules.Act) rules.Outcome {
 	}
 	if transfer, isTransfer := act.Op.(*entry.Transfer); isTransfer {
 		// First, so that the records which it drops cannot crowd it out.
-		o.note.Values = slices.Insert(o.note.Values, 0, Value{"holder of " + transfer.Range.String(), o.note.Handles[0], o.note.Handles[1]})
+		o.note.Values = slices.Insert(o.note.Values, 0, Value{What: "holder of " + transfer.Range.String(), Before: o.note.Handles[0], After: o.note.Handles[1]})
 	}
 	o.note.Order = out.Order
 	return out
@@ -53,7 +53,7 @@ func (o *observer) changed(what, before, after string) {
 		o.note.Omitted++
 		return
 	}
-	v := Value{what, Shorten(before, longestValue), Shorten(after, longestValue)}
+	v := Value{What: what, Before: Shorten(before, longestValue), After: Shorten(after, longestValue)}
 	o.note.Values, o.bytes = append(o.note.Values, v), o.bytes+len(v.What)+len(v.Before)+len(v.After)
 }
 
@@ -121,9 +121,11 @@ func (o *observer) PutHolder(id entry.HolderID, h rules.Holder) {
 	o.Txn.PutHolder(id, h)
 }
 
+// PutContact leaves nothing out: one change can give keys to hundreds of holders, and each is shown only its own.
 func (o *observer) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact) {
-	holder, _ := o.Holder(id) // An enrolment may write its contacts first.
-	o.changed(strings.TrimSuffix(fmt.Sprintf("contact %s of %s", key, holder.Handle()), " of "), powers(o.Contact(id, key)), powers(c))
+	if before, after := powers(o.Contact(id, key)), powers(c); before != after {
+		o.note.Values = append(o.note.Values, Value{"contact " + key.String(), before, after, id.Short()})
+	}
 	o.Txn.PutContact(id, key, c)
 }
 

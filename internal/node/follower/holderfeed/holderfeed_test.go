@@ -37,8 +37,10 @@ type scene struct {
 	alpha, beta entry.HolderID
 }
 
-func newScene(t *testing.T) *scene {
-	s := &scene{Registry: servertest.Sample(t), t: t}
+func newScene(t *testing.T) *scene { return sceneOf(t, servertest.Sample(t)) }
+
+func sceneOf(t *testing.T, r *servertest.Registry) *scene {
+	s := &scene{Registry: r, t: t}
 	s.alpha, s.beta = s.View().State.HoldersByHandle("ALPHA")[0], s.View().State.HoldersByHandle("BETA")[0]
 	s.notes = chronicle.Open(t.TempDir(), s.Registry, slog.New(slog.DiscardHandler))
 	srv := server.NewReadOnly(s.Registry, server.Config{Index: s.Index()})
@@ -140,7 +142,7 @@ func TestAFeedHasNamesAndTheValuesBeforeAndAfter(t *testing.T) {
 
 	added := trusttest.Key("added").Public()
 	s.Do(&entry.AddContact{Holder: s.alpha, Contact: entry.Contact{Key: added, Roles: entry.RoleEdit}}, "ALPHA")
-	s.expectNewest("ALPHA.atom", fmt.Sprintf("contact %s of ALPHA | none | roles: edit", added))
+	s.expectNewest("ALPHA.atom", fmt.Sprintf("contact %s | none | roles: edit", added))
 
 	s.ChangeSet("ALPHA", rules.SetReplace, "AS64496:AS-CUSTOMERS", "AS64500", "AS64501")
 	s.ChangeSet("ALPHA", rules.SetReplace, "AS64496:AS-CUSTOMERS", "AS64501", "AS64666")
@@ -153,6 +155,20 @@ func TestAFeedHasNamesAndTheValuesBeforeAndAfter(t *testing.T) {
 
 	s.Do(&entry.SetFields{Holder: s.alpha, Fields: entry.NewFields(map[string]string{entry.FieldHandle: "OMEGA"})}, "ALPHA", "registrar")
 	s.expectNewest(s.alpha.String()+extension, "| ALPHA | OMEGA")
+}
+
+func TestAnOrderForManyHoldersShowsEachItsOwnKey(t *testing.T) {
+	imported := func(handle string) entry.Imported {
+		return entry.Imported{What: entry.ImportHolder, Holder: entry.ImportedHolder(handle), Fields: entry.NewFields(map[string]string{entry.FieldHandle: handle})}
+	}
+	s := sceneOf(t, servertest.Import(t, imported("ALPHA"), imported("BETA")))
+	s.expectNewest("ALPHA.atom", "import holder ALPHA")
+	ours, theirs := trusttest.Key("ours").Public(), trusttest.Key("theirs").Public()
+	s.Do(&entry.BindKeys{Bindings: []entry.Binding{{Holder: s.beta, Key: theirs}, {Holder: s.alpha, Key: ours}}}, "trustee-0", "trustee-1", "trustee-2")
+	s.expectNewest("ALPHA.atom", ours.String()+" to ALPHA", "contact "+ours.String()+" | none", "an order of the trustees")
+	if text := shown(s.feed("ALPHA.atom").Entry[0]); strings.Contains(text, theirs.String()) {
+		t.Error(text)
+	}
 }
 
 func TestAMembersTextStaysText(t *testing.T) {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"html"
+	"slices"
 	"strings"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/printable"
 	"meridian.example/cadastre/sig"
@@ -13,8 +15,15 @@ import (
 
 const longestTitle, longestLine = 200, 2 << 10
 
-// withNames says what a change is, with handles for ids. then are its parties' handles of that day, if they are known.
-func (p *page) withNames(item history.Item, then []string) string {
+// says tells what a change is, with handles for ids. then are its parties' handles of that day, if they are known.
+func (p *page) says(item history.Item, then []string) string {
+	if item.Change == nil {
+		return strings.ReplaceAll(item.Says, p.holder.ID.Short(), p.holder.Handle)
+	}
+	if bind, isBind := item.Change.Op.(*entry.BindKeys); isBind { // Others' keys would bury the holder's.
+		own := slices.DeleteFunc(slices.Clone(bind.Bindings), func(b entry.Binding) bool { return b.Holder != p.holder.ID })
+		item.Says = (&entry.BindKeys{Bindings: own}).String()
+	}
 	var pairs []string
 	for i, party := range item.Change.Op.Parties() {
 		holder, _ := p.view.State.Holder(party) // One that a recovery removed keeps its id.
