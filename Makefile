@@ -18,14 +18,19 @@ LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
 # The programs that check the page. They lie in bin, so that no release packs them.
 NPM     := bin/npm/node_modules/.package-lock.json
 
-.PHONY: build install demo test test-all test-faults test-slow test-portable test-race test-interop enough-files dist \
-	lint lint-plain lint-simd lint-interop lint-recorder lint-page
+.PHONY: page build install demo test test-all test-faults test-slow test-portable test-race test-interop enough-files dist \
+	lint lint-plain lint-simd lint-js lint-interop lint-recorder lint-page
 
-build:
-	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
+# The members' page is the client as WebAssembly. An overlay embeds it, so a plain `go build` has none, and never a stale one.
+PAGE    := -overlay bin/page/overlay.json
+page:
+	GOOS= GOARCH= $(GO) run ./internal/web/build bin/page
 
-install:
-	$(GO) install -ldflags '$(LDFLAGS)' ./cmd/...
+build: page
+	$(GO) build $(PAGE) -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
+
+install: page
+	$(GO) install $(PAGE) -ldflags '$(LDFLAGS)' ./cmd/...
 
 demo: build
 	bin/cadastre-drill demo
@@ -92,7 +97,7 @@ test-interop: $(NPM)
 
 lint:
 	GOBIN="$(CURDIR)/bin" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) lint-plain lint-simd lint-interop lint-recorder lint-page
+	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) lint-plain lint-simd lint-js lint-interop lint-recorder lint-page
 
 # The vector code is only compiled under GOEXPERIMENT=simd, so both builds are checked.
 lint-plain:
@@ -100,6 +105,11 @@ lint-plain:
 
 lint-simd:
 	$(GO) vet ./... && GOEXPERIMENT=simd $(LINT) ./...
+
+# The page's program, and the packages that have files for browsers alone. Verifiers must also build for Windows.
+lint-js:
+	GOOS=js GOARCH=wasm $(LINT) --tests=false ./internal/web/wasm ./client/internal/transport ./internal/base/direct ./internal/base/durable
+	GOOS=windows go build ./certificate ./notice ./receipt ./history ./bases
 
 lint-interop lint-recorder:
 	cd $(@:lint-%=%) && go mod tidy -diff && go vet ./... && $(LINT) ./...
@@ -111,8 +121,8 @@ lint-page: $(NPM)
 $(NPM): internal/web/package.json internal/web/package-lock.json
 	mkdir -p bin/npm && cp $^ bin/npm && cd bin/npm && npm ci --ignore-scripts --no-audit --no-fund
 
-dist:
+dist: page
 	rm -rf dist/$(RELEASE)
-	CGO_ENABLED=0 $(GO) build -trimpath -ldflags '$(LDFLAGS)' -o dist/$(RELEASE)/ ./cmd/...
-	cp -r $(SOURCE) dist/$(RELEASE)/
+	CGO_ENABLED=0 $(GO) build $(PAGE) -trimpath -ldflags '$(LDFLAGS)' -o dist/$(RELEASE)/ ./cmd/...
+	tar -cf - --exclude node_modules $(SOURCE) | tar -C dist/$(RELEASE) -xf -
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)

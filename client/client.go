@@ -107,6 +107,9 @@ func New(chain *trust.Chain, options Options) (*Client, error) {
 // Head returns the newest checkpoint that the client has seen, or nil.
 func (c *Client) Head() *Head { return c.heads.newest.Load() }
 
+// Reread takes in what other clients with the same memory have seen. Every call that asks a node does so by itself.
+func (c *Client) Reread() error { return c.heads.catchUpWithMemory() }
+
 // Dir returns the directory in which the client remembers this registry.
 func (c *Client) Dir() string { return c.memory.dir }
 

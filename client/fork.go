@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
@@ -29,6 +31,19 @@ func (e *ForkError) Error() string {
 	}
 	return fmt.Sprintf("%s; send %s to the trustees, who can check it with `cadastre verify`", text, e.Evidence)
 }
+
+// Forks returns the files of evidence that clients with this memory have saved.
+func (c *Client) Forks() (paths []string, _ error) {
+	files, err := os.ReadDir(c.memory.dir)
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), forkPrefix) {
+			paths = append(paths, filepath.Join(c.memory.dir, file.Name()))
+		}
+	}
+	return paths, err
+}
+
+const forkPrefix = "fork-"
 
 // A prover is the node that showed a head. prefix returns the proven root of a tree's first entries.
 type prover struct {
@@ -101,7 +116,7 @@ func (k *headKeeper) saveFork(older, newer *Head, evidence *receipt.Fork) error 
 	fork := &ForkError{
 		Older:    older.Number,
 		Newer:    newer.Number,
-		Evidence: filepath.Join(k.memory.dir, fmt.Sprintf("fork-%x.json", name[:8])),
+		Evidence: filepath.Join(k.memory.dir, fmt.Sprintf("%s%x.json", forkPrefix, name[:8])),
 	}
 	fork.SaveErr = durable.Reporting.WriteFile(fork.Evidence, evidence.Marshal(), 0o644)
 	return fork

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch/internal/feed"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
@@ -52,25 +53,48 @@ func (b Basis) IsProven() bool { return len(b.Unproven) == 0 && !b.Assignments &
 const stretchesShown = 10
 
 func (b Basis) String() string {
-	lines := []string{fmt.Sprintf("Of the first %d entries, %d name holder %s. The watch has them all, and every invalid change to its numbers, on the word of the trustees %s.",
-		b.Size, b.Named, b.Holder.Short(), strings.Join(b.Signers, ", "))}
-	add := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	text := b.Vouched()
 	if !b.IsProven() {
-		add("NOT PROVEN complete, since only the replicas list them, unless you give --whole-log:")
+		text += "\nNOT PROVEN complete, since only the replicas list them, unless you give --whole-log:"
 	}
+	for _, gap := range b.Gaps() {
+		text += "\n  - " + gap
+	}
+	return text
+}
+
+// Vouched says what rests on the trustees' word.
+func (b Basis) Vouched() string {
+	return fmt.Sprintf("Of the first %d entries, %d name holder %s. The watch has them all, and every invalid change to its numbers, on the word of the trustees %s.",
+		b.Size, b.Named, b.Holder.Short(), strings.Join(b.Signers, ", "))
+}
+
+// Gaps name what only the replicas list.
+func (b Basis) Gaps() (gaps []string) {
+	add := func(format string, args ...any) { gaps = append(gaps, fmt.Sprintf(format, args...)) }
 	for _, s := range b.Unproven[:min(len(b.Unproven), stretchesShown)] {
-		add("  - other holders' valid changes to %s, which it did not hold in entries %d to %d", s.Numbers, s.First, s.End-1)
+		add("other holders' valid changes to %s, which it did not hold in entries %d to %d", s.Numbers, s.First, s.End-1)
 	}
 	if more := len(b.Unproven) - stretchesShown; more > 0 {
-		add("  - the same at %d more ranges, which --json lists", more)
+		add("the same at %d more ranges, which cadastre watch --json lists", more)
 	}
 	if b.Assignments {
-		add("  - its imported assignments, whose status can mark a change to a country for you to confirm")
+		add("its imported assignments, whose status can mark a change to a country for you to confirm")
 	}
 	if b.Junk > 0 {
-		add("  - changes that the rules did not know, and that have no effect, among %d malformed entries", b.Junk)
+		add("changes that the rules did not know, and that have no effect, among %d malformed entries", b.Junk)
 	}
-	return strings.Join(lines, "\n")
+	return gaps
+}
+
+// NewestBase returns how many entries a watch from the first could take from a base, or 0. It goes by the client's newest checkpoint.
+func NewestBase(ctx context.Context, c *client.Client, options Options) uint64 {
+	source := feed.New(feed.Config{Client: c, Mirrors: options.Mirrors, TLS: options.TLS, Trouble: func(error) {}})
+	defer source.Close()
+	if vouched := source.Vouched(ctx, math.MaxUint64); len(vouched) > 0 {
+		return vouched[0].Size
+	}
+	return 0
 }
 
 // abridging is the use of a base, as another goroutine sees it.

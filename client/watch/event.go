@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"strings"
 
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
@@ -23,6 +24,8 @@ type Event struct {
 	// Op is the change's operation, and Numbers are those that it is about, if any.
 	Op      string       `json:"op,omitempty"`
 	Numbers number.Range `json:"numbers,omitzero"`
+	// Parties are the holders that the change acts for. Says has the start of their ids.
+	Parties []entry.HolderID `json:"parties,omitempty"`
 	// Signers are the keys whose signatures are good.
 	Signers []sig.PublicKey `json:"signers,omitempty"`
 	// Foreign means that the change is not shown to be the holder's own, and Reason says why:
@@ -71,7 +74,7 @@ func (e Event) Flagged() bool {
 
 func changeEvent(holder entry.HolderID, index uint64, c *entry.Change, signers []sig.PublicKey) Event {
 	numbers, _ := entry.Addresses(c.Op)
-	return Event{Holder: holder, Index: index, ID: c.ID(), Says: c.Op.String(), Op: c.Op.Code().String(), Numbers: numbers, Signers: signers}
+	return Event{Holder: holder, Index: index, ID: c.ID(), Says: c.Op.String(), Op: c.Op.Code().String(), Numbers: numbers, Parties: c.Parties(), Signers: signers}
 }
 
 func (e Event) String() string {
@@ -79,12 +82,26 @@ func (e Event) String() string {
 	if e.Revised {
 		text = "REVISED " + text
 	}
-	line := func(format string, args ...any) { text += "\n  " + fmt.Sprintf(format, args...) }
+	for _, key := range e.Signers {
+		text += "\n  signed by " + key.String()
+	}
+	for _, remark := range e.Remarks() {
+		text += "\n  " + remark.Text + strings.TrimSuffix(": "+remark.Command, ": ")
+	}
+	return text
+}
+
+// A Remark says what an event means. Command, if any, is what to do about it at the command line.
+type Remark struct{ Text, Command string }
+
+// Remarks are all that String says but the change and its signers.
+func (e Event) Remarks() (remarks []Remark) {
+	line := func(format string, args ...any) {
+		remarks = append(remarks, Remark{Text: fmt.Sprintf(format, args...)})
+	}
+	advise := func(text, command string) { remarks = append(remarks, Remark{text, command}) }
 	for _, key := range e.LostKeys {
 		line("LOST KEY: the trustees ruled %s stolen, and it is no longer a contact", key)
-	}
-	for _, key := range e.Signers {
-		line("signed by %s", key)
 	}
 	switch doubt := filter.Doubt(e.Reason); {
 	case e.Order && e.Foreign:
@@ -102,16 +119,16 @@ func (e Event) String() string {
 	case doubt == filter.AnotherHolder:
 		line("NOT the holder's change, though the numbers are the holder's")
 	case doubt == filter.SoldNumbers:
-		line("another holder's change to numbers that were sold: if that sale was right, stop watching them with --drop %s", e.Numbers)
+		advise("another holder's change to numbers that were sold", "if that sale was right, stop watching them with --drop "+e.Numbers.String())
 	}
 	if e.Confirm {
 		line("CONFIRM that this was meant, and meant now")
 	}
 	if e.More {
-		line("MORE changes by other holders to these numbers were set aside than are listed below: see cadastre history")
+		advise("MORE changes by other holders to these numbers were set aside than are listed below", "see cadastre history")
 	}
 	if e.Relist {
-		line("the watch's keys and numbers may now differ from the true ones: to take the registry's lists again, run it once with --relist")
+		advise("the watch's keys and numbers may now differ from the true ones", "to take the registry's lists again, run it once with --relist")
 	}
 	if v := e.Verdict; v != nil && v.Partly() {
 		line("QUARANTINED IN PART: set aside by a recovery at %v (%s)", v.Skipped, v.Grounds())
@@ -121,5 +138,5 @@ func (e Event) String() string {
 	for _, cause := range e.Causes {
 		line("%s", cause.AsCause())
 	}
-	return text
+	return remarks
 }

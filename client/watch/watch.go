@@ -65,6 +65,8 @@ type Options struct {
 	// Save, if set, is given the positions at the start, soon after events have been reported, and
 	// at the end. They are never shortened. If it fails, the watch ends.
 	Save func([]Position) error
+	// Progress, if set, hears before each read of the log which entry is next, and how many there are.
+	Progress func(next, size uint64)
 	// Trouble, if set, hears when the epoch is fenced, or the watch is not keeping up,
 	// or lacks an answer from the replicas. It goes on trying.
 	Trouble func(error)
@@ -272,6 +274,9 @@ func (w *watcher) readTo(ctx context.Context, head *trust.Verified) error {
 				}
 			}
 			filters = append(filters, m.filter)
+		}
+		if w.options.Progress != nil {
+			w.options.Progress(first, size)
 		}
 		end := min(size, line.recoveryAfter(first))
 		entries, next, err := w.feed.Read(ctx, filter.NewSieve(filters...), first, end, head)

@@ -20,11 +20,11 @@ var layers = []struct{ name, packages string }{
 	{"client", "client internal/registry/routes/draft"},
 	{"storage", "internal/store/archive internal/store/backup internal/store/basestore internal/store/statefile internal/store/statesync"},
 	{"parts", "internal client/watch"},
-	{"audit", "internal/incident/audit internal/incident/board internal/incident/baselist internal/incident/basecheck internal/incident/coldstart internal/incident/head internal/incident/explain internal/incident/leads internal/incident/disputes internal/incident/mentions internal/incident/report internal/incident/notices internal/incident/findings internal/incident/workdir internal/incident/documents internal/incident/sources internal/incident/ruling internal/incident/seals internal/incident/settle internal/incident/monitor internal/incident/recheck internal/incident/sitting internal/provenlog"},
+	{"audit", "internal/incident/audit internal/incident/board internal/incident/baselist internal/incident/basecheck internal/incident/coldstart internal/incident/head internal/incident/explain internal/incident/leads internal/incident/disputes internal/incident/mentions internal/incident/report internal/incident/notices internal/incident/findings internal/incident/workdir internal/incident/documents internal/incident/sources internal/incident/ruling internal/incident/seals internal/incident/settle internal/incident/monitor internal/incident/recheck internal/incident/sitting internal/incident/verifying internal/provenlog"},
 	{"jobs", "internal/registry/exporter internal/node/follower internal/incident/commander internal/incident/memberkeys internal/incident/recovery internal/incident/upkeep internal/node/replica"},
 	{"what commands share", "internal/cli/flagset internal/cli/input internal/cli/output internal/cli/command internal/registry/precheck internal/registry/drafter internal/registry/sending"},
-	{"commands", "internal/cli cmd/cadastre"},
-	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/store/archive/logtest internal/base/direct/directtest internal/incident/incidenttest internal/incident/explain/explaintest internal/base/fetch/fetchtest internal/replay/worker/workertest internal/store/statetest internal/store/basestore/basetest internal/testenv internal/trusttest internal/node/server/servertest internal/node/witness/witnesstest"},
+	{"commands", "internal/cli internal/web cmd/cadastre"},
+	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/store/archive/logtest internal/base/direct/directtest internal/incident/incidenttest internal/incident/explain/explaintest internal/base/fetch/fetchtest internal/replay/worker/workertest internal/store/statetest internal/store/basestore/basetest internal/testenv internal/web/webtest internal/web/bridge/bridgetest internal/trusttest internal/node/server/servertest internal/node/witness/witnesstest"},
 }
 
 // layerOf goes by the longest name that fits.

@@ -16,6 +16,7 @@ import (
 
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/internal/web/webtest"
 )
 
 // scratch has the program, and the shared registry.
@@ -33,7 +34,7 @@ func TestMain(m *testing.M) {
 	os.Exit(code)
 }
 
-var program = sync.OnceValues(func() (string, error) { return cluster.FindBinary(context.Background(), scratch) })
+var program = sync.OnceValues(func() (string, error) { return webtest.Build(context.Background(), scratch) })
 
 // A registry is a cluster of real processes, and `cadastre web` beside it.
 type registry struct {

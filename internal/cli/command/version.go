@@ -10,6 +10,9 @@ import (
 // tags. The Makefile reads this line.
 const release = "0.16.0"
 
+// Release returns this program's version.
+func Release() string { return release }
+
 // commit is set by the Makefile, since a build may have VCS stamping turned off.
 var commit string
 

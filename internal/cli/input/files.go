@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"unicode/utf8"
 
 	"meridian.example/cadastre/internal/base/bounded"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/sig"
@@ -81,18 +81,8 @@ func ReadText[T any](path string, limit int, parse func([]byte) (T, error)) (val
 	return value, BlameFile(path, file, err)
 }
 
-// BlameFile names the file in err, if any. A parser's words would mislead if the file is no text at all.
-func BlameFile(path string, file []byte, err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case len(file) == 0:
-		return fmt.Errorf("%s is empty", path)
-	case !utf8.Valid(file):
-		return fmt.Errorf("%s is not UTF-8 text: check that it is the right file, and save it in that encoding", path)
-	}
-	return fmt.Errorf("%s: %w", path, err)
-}
+// BlameFile names the file in err, if any.
+func BlameFile(path string, file []byte, err error) error { return codec.BlameFile(path, file, err) }
 
 // MergeStatements adds to s the signatures on the copies in paths.
 func MergeStatements(s trust.Statement, paths []string) error {

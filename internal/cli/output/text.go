@@ -1,26 +1,13 @@
 package output
 
 import (
-	"fmt"
 	"io"
-	"strings"
-	"unicode"
+
+	"meridian.example/cadastre/internal/base/printable"
 )
 
 // Printable keeps other people's text from steering the terminal or starting a line.
-func Printable(text string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsGraphic(r) {
-			return r
-		}
-		return unicode.ReplacementChar
-	}, text)
-}
+func Printable(text string) string { return printable.Text(text) }
 
 // PrintList prints a heading, and each line as an item under it.
-func PrintList(w io.Writer, heading string, lines []string) {
-	fmt.Fprintln(w, heading)
-	for _, line := range lines {
-		fmt.Fprintln(w, "  -", line)
-	}
-}
+func PrintList(w io.Writer, heading string, lines []string) { printable.List(w, heading, lines) }

@@ -15,5 +15,6 @@ func Commands() []*cobra.Command {
 		lookupCommand(),
 		statusCommand(),
 		verifyCommand(),
+		webCommand(),
 	}
 }

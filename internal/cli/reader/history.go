@@ -1,7 +1,6 @@
 package reader
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +17,8 @@ import (
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
-	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/internal/incident/verifying"
+	"meridian.example/cadastre/internal/registry/answers"
 )
 
 func historyCommand() *cobra.Command {
@@ -51,7 +51,7 @@ That none was left out is not proven. The dates are asked of the witnesses.`,
 			if err != nil {
 				return err
 			}
-			if err := checkIsHolder(cmd.Context(), c, subject); err != nil {
+			if err := answers.CheckIsHolder(cmd.Context(), c, subject); err != nil {
 				return err
 			}
 			if save == "" {
@@ -71,8 +71,8 @@ That none was left out is not proven. The dates are asked of the witnesses.`,
 			}
 			dates := snapshots.NewReader()
 			defer dates.Close()
-			addDates(cmd.Context(), dates, c, h)
-			return output.Print(cmd, h, func(w io.Writer) { printHistory(w, h) })
+			answers.AddDates(cmd.Context(), dates, c, h)
+			return output.Print(cmd, h, func(w io.Writer) { verifying.PrintHistory(w, h, true, true) })
 		},
 	}
 	flags.Add(cmd)
@@ -82,23 +82,6 @@ That none was left out is not proven. The dates are asked of the witnesses.`,
 	cmd.Flags().StringVar(&save, "save", "", "save the entries with their proofs in this `file`, for \"cadastre verify\"")
 	cmd.MarkFlagsMutuallyExclusive("limit", "all")
 	return cmd
-}
-
-// checkIsHolder keeps a key, which reads like a holder's id, from being answered
-// with an empty history. A holder that a recovery undid still has one.
-func checkIsHolder(ctx context.Context, c *client.Client, subject history.Subject) error {
-	if subject.Range.Valid() {
-		return nil
-	}
-	answer, err := c.Lookup(ctx, state.Query{Kind: state.QueryHolder, Holder: subject.Holder})
-	if err != nil || answer.Holder != nil {
-		return err
-	}
-	past, err := c.History(ctx, subject, history.Newest, 1)
-	if err != nil || len(past.Items) > 0 {
-		return err
-	}
-	return fmt.Errorf("no holder has the id %s. If that is a key, its changes are listed by: cadastre explain --dir AUDIT key:%[1]s", subject.Holder)
 }
 
 // listHistory asks for a page at a time and drops its proofs, which are most
@@ -119,7 +102,7 @@ func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, 
 		}
 		epoch = h.Checkpoint.Epoch
 		addCauses(cmd, tracer, h)
-		addDates(cmd.Context(), dates, c, h)
+		answers.AddDates(cmd.Context(), dates, c, h)
 		first := listed == 0
 		before, listed = h.Next, listed+len(h.Items)
 		last := before == 0 || listed >= limit
@@ -133,39 +116,22 @@ func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, 
 			}
 			h.Items = items
 		}
-		err = output.Print(cmd, h, func(w io.Writer) { printHistoryPart(w, h, first, last) })
+		err = output.Print(cmd, h, func(w io.Writer) { verifying.PrintHistory(w, h, first, last) })
 		if err != nil || last {
 			return err
 		}
 	}
 }
 
-func addDates(ctx context.Context, dates *snapshots.Reader, c *client.Client, h *history.History) {
-	indexes := make([]uint64, len(h.Items))
-	for i, item := range h.Items {
-		indexes[i] = item.Index
-	}
-	for i, period := range dates.Periods(ctx, c.Chain(), indexes) {
-		h.Items[i].Logged = period
-	}
-}
-
-// addCauses follows each change that relied on others back to its root causes.
 func addCauses(cmd *cobra.Command, tracer *client.Tracer, h *history.History) {
-	for i := range h.Items {
-		item := &h.Items[i]
-		var err error
-		if item.Causes, err = tracer.Causes(cmd.Context(), item.Verdict); err != nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: the root causes of entry %d and older ones are not shown: %s\n",
-				item.Index, output.Printable(err.Error()))
-			return
-		}
+	if err := answers.AddCauses(cmd.Context(), tracer, h); err != nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", output.Printable(err.Error()))
 	}
 }
 
 func warnOfAlarm(cmd *cobra.Command, c *client.Client) {
 	if alarm, err := c.AnyAlarm(cmd.Context()); err != nil {
-		fmt.Fprintf(cmd.ErrOrStderr(), undescribedAlarm, err)
+		fmt.Fprintln(cmd.ErrOrStderr(), "WARNING:", answers.UndescribedAlarm(err))
 	} else if alarm != nil {
 		fmt.Fprintln(cmd.ErrOrStderr(), "ALARM:", api.AlarmWarning(alarm.Index))
 	}

@@ -15,8 +15,8 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/registry/answers"
 	"meridian.example/cadastre/internal/registry/routes"
-	"meridian.example/cadastre/internal/registry/routes/draft"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
@@ -70,8 +70,6 @@ type lookupResult struct {
 	Alarm *api.Alarm `json:"unproven_alarm,omitempty"`
 }
 
-const undescribedAlarm = "WARNING: the follower tells of an alarm, and did not describe it: %v\n"
-
 func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 	var flags flagset.Client
 	var save string
@@ -104,10 +102,11 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var sets routes.Data
-		if answer, sets, err = draft.ShownSets(cmd.Context(), c, answer); err != nil {
+		full, err := answers.Complete(cmd.Context(), c, answer)
+		if err != nil {
 			return err
 		}
+		answer = full.Answer
 		if !answer.Head.AgeIsKnown(time.Now()) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: checkpoint %s is dated %s, later than this machine's clock, so its age is unknown: set the clock\n",
 				answer.Head.Number, answer.Head.Time.UTC().Format(time.RFC3339))
@@ -117,26 +116,11 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 				return err
 			}
 		}
-		var extent number.Range
-		if query.Kind == state.QueryNumbers {
-			answer.Holder, extent, err = c.SoleHolder(cmd.Context(), answer)
-			if err != nil {
-				return err
-			}
+		for _, gap := range full.Gaps {
+			fmt.Fprintln(cmd.ErrOrStderr(), "WARNING:", gap)
 		}
-		result := newLookupResult(answer, extent)
-		if query.Kind == state.QueryNumbers && answer.Holder != nil {
-			if result.Routing, err = draft.InForce(cmd.Context(), c, answer.Answer, answer.Holder.ID); err != nil {
-				return err
-			}
-			result.Routing = inforce.WithSets(result.Routing, sets)
-		}
-		if result.Holds, err = c.HoldsOn(cmd.Context(), answer); err != nil { // the proven answer stands without them
-			fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: the replica tells of holds, and did not list them: %v\n", err)
-		}
-		if result.Alarm, err = c.AlarmOn(cmd.Context(), answer); err != nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), undescribedAlarm, err)
-		}
+		result := newLookupResult(answer, full.Extent)
+		result.Routing, result.Holds, result.Alarm = full.Routing, full.Holds, full.Alarm
 		err = output.Print(cmd, result, func(w io.Writer) {
 			if result.Alarm != nil {
 				fmt.Fprintf(w, "ALARM: %s\n\n", api.AlarmWarning(result.Alarm.Index))
@@ -149,7 +133,7 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 			}
 			printRouted(w, answer.Answer, result.Routing)
 			if span := answer.Span; span != nil {
-				fmt.Fprintf(w, "\nEach page is proven at its own checkpoint, from %s to %s. The registry changed meanwhile, so together they may be the state of none.\n", span.First, span.Last)
+				fmt.Fprintf(w, "\n%s\n", answers.Spanned(span))
 				fmt.Fprintf(w, "Checkpoint %s is %s old, cosigned by %d witnesses and %d mirrors.\n",
 					answer.Head.Number, roundAge(answer.Head.Age(time.Now())), len(answer.Head.Witnesses), len(answer.Head.Mirrors))
 				return
@@ -157,9 +141,7 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 			fmt.Fprintf(w, "\nProven at checkpoint %s, %s old, cosigned by %d witnesses and %d mirrors.\n",
 				answer.Head.Number, roundAge(answer.Head.Age(time.Now())), len(answer.Head.Witnesses), len(answer.Head.Mirrors))
 		})
-		// Any mistyped query reads as a handle, so it must not pass for success.
-		byHolder := query.Kind == state.QueryHolder || query.Kind == state.QueryHoldings || query.Kind == state.QueryRemoved
-		if byHolder && answer.Holder == nil && len(answer.Ambiguous) == 0 {
+		if answers.LacksHolder(answer.Answer) { // which must not pass for success
 			return errors.Join(err, fmt.Errorf("%q is not an address, a range or an AS number, and no holder has it as its handle or id",
 				strings.Join(args, " ")))
 		}

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/registry/answers"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/state"
@@ -28,11 +29,7 @@ func printAnswer(w io.Writer, a *state.Answer) {
 		printHolding(w, holding)
 	}
 	for _, record := range a.Records {
-		title := record.Name.String()
-		if record.Range != record.Name.Range {
-			title += " at " + record.Range.String()
-		}
-		fmt.Fprintf(w, "record   %s  (%s)\n", title, describeOrigin(record.Origin))
+		fmt.Fprintf(w, "record   %s  (%s)\n", answers.Title(record), answers.Origin(record.Origin))
 		printFields(w, record.Fields)
 	}
 	for _, head := range a.Sets {
@@ -50,12 +47,8 @@ func printAnswer(w io.Writer, a *state.Answer) {
 	}
 	if a.Next != nil {
 		fmt.Fprintf(w, "There is more: add --all, or look up %q\n", a.Next)
-	} else if a.Query.Kind == state.QueryInside && len(a.Records) == 0 {
-		fmt.Fprintf(w, "No record lies inside %s.\n", a.Query.Range) // which may well be registered
-	} else if _, isAbsent := a.ByOrganisation(); isAbsent {
-		fmt.Fprintf(w, "No holder has the handle %s. %s\n", output.Printable(a.Query.Handle), state.OnlyHandleDenied)
-	} else if a.Holder == nil && a.Meta == nil && a.Set == nil && len(a.Sets)+len(a.Holdings)+len(a.Records)+len(a.Ambiguous) == 0 {
-		fmt.Fprintf(w, "Nothing is registered for %s.\n", output.Printable(a.Query.String()))
+	} else if absent := answers.Absence(a); absent != "" {
+		fmt.Fprintln(w, output.Printable(absent))
 	}
 }
 
@@ -72,7 +65,7 @@ func printRouted(w io.Writer, a *state.Answer, routing []routes.Data) {
 }
 
 func printSetHead(w io.Writer, head state.SetHead) {
-	fmt.Fprintf(w, "as-set   %s  of size %d  (%s)\n", output.Printable(head.Name), head.Size, describeOrigin(head.Origin))
+	fmt.Fprintf(w, "as-set   %s  of size %d  (%s)\n", output.Printable(head.Name), head.Size, answers.Origin(head.Origin))
 }
 
 // printSet lists members only if it has all the lists, since any other may remove them.
@@ -90,14 +83,14 @@ func printSet(w io.Writer, set *state.Set, whole bool) {
 }
 
 func printHolding(w io.Writer, h state.Holding) {
-	fmt.Fprintf(w, "holding  %s  held by %s  (%s)\n", h.Range, output.Printable(h.Handle), describeOrigin(h.Origin))
+	fmt.Fprintf(w, "holding  %s  held by %s  (%s)\n", h.Range, output.Printable(h.Handle), answers.Origin(h.Origin))
 	for _, document := range h.Evidence {
 		fmt.Fprintf(w, "  evidence: document %s of entry %d\n", document.Hash.Short(), document.Index)
 	}
 }
 
 func printHolder(w io.Writer, h *state.Holder, whole bool) {
-	fmt.Fprintf(w, "holder   %s  %s  (%s)\n", output.Printable(h.Handle), h.ID, describeOrigin(h.Origin))
+	fmt.Fprintf(w, "holder   %s  %s  (%s)\n", output.Printable(h.Handle), h.ID, answers.Origin(h.Origin))
 	if h.CustodyUnconfirmed {
 		fmt.Fprintln(w, "custodial: if the registry has a custodian, which this answer does not show")
 	} else if h.Custodial {
@@ -112,7 +105,7 @@ func printHolder(w io.Writer, h *state.Holder, whole bool) {
 	fmt.Fprintf(w, "signing  %d for a transfer, %d to manage contacts; trustees as last resort: %t\n",
 		h.TransferThreshold, h.ManageThreshold, h.LastResort)
 	for _, contact := range h.Contacts {
-		fmt.Fprintf(w, "contact  %s  %s  (%s)\n", contact.Key, contact.Roles.Within(contact.Range), describeOrigin(contact.Origin))
+		fmt.Fprintf(w, "contact  %s  %s  (%s)\n", contact.Key, contact.Roles.Within(contact.Range), answers.Origin(contact.Origin))
 		if !contact.Details.Hash.IsZero() {
 			fmt.Fprintf(w, "  private details: document %s of entry %d\n", contact.Details.Hash.Short(), contact.Details.Index)
 		}
@@ -125,17 +118,4 @@ func printFields(w io.Writer, fields map[string]string) {
 			fmt.Fprintf(w, "  %s: %s\n", output.Printable(name), output.Printable(line))
 		}
 	}
-}
-
-func describeOrigin(o state.Origin) string {
-	text := fmt.Sprintf("entry %d", o.Index)
-	if o.Order {
-		text += ", by the trustees' order"
-	}
-	if o.Edited {
-		text += ", a signed edit of what was imported"
-	} else if o.Imported {
-		text += ", imported, not signed by its holder"
-	}
-	return text
 }

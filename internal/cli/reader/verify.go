@@ -1,14 +1,13 @@
 package reader
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/bounded"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/cli/flagset"
@@ -16,8 +15,8 @@ import (
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/certified"
 	"meridian.example/cadastre/internal/incident/recheck"
+	"meridian.example/cadastre/internal/incident/verifying"
 	"meridian.example/cadastre/internal/provenlog"
-	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
 
@@ -64,108 +63,59 @@ func (f *verifyFlags) replays() bool { return len(f.logs)+len(f.workers.Workers)
 
 // verify checks a file of any kind.
 func (f *verifyFlags) verify(cmd *cobra.Command, chain *trust.Chain, path string, file []byte) error {
-	check := verifierOf(file)
+	report, err := f.check(cmd, chain, path, file)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(output.Print(cmd, report.Value, report.Print), report.Doubt)
+}
+
+func (f *verifyFlags) check(cmd *cobra.Command, chain *trust.Chain, path string, file []byte) (none verifying.Report, _ error) {
+	check := checkOf(file)
 	if check == nil {
-		return f.verifyCertificate(cmd, chain, path, file)
+		return f.checkCertificate(cmd, chain, path, file)
 	}
 	if f.replays() {
-		return errors.New("--log is only for certificates, and this is not one")
+		return none, errors.New("--log is only for certificates, and this is not one")
 	}
 	known, err := readKnownHistory(chain, f.earlier)
 	if err != nil {
-		return fmt.Errorf("--certificate: %w", err)
+		return none, fmt.Errorf("--certificate: %w", err)
 	}
-	return check(cmd, known, file)
+	return check(known, file)
 }
 
-func verifyReceipt(cmd *cobra.Command, known certified.History, file []byte) error {
-	r, err := receipt.Parse(file)
-	if err != nil {
-		return err
-	}
-	proven, err := r.Verify(known.Chain)
-	if err != nil {
-		return err
-	}
-	if known.Chain, err = known.Chain.Extend(r.Records...); err != nil {
-		return err
-	}
-	f := known.FateOf(proven)
-	err = output.Print(cmd, struct {
-		Valid bool `json:"valid"`
-		*receipt.Proven
-		certified.Fate
-	}{true, proven, f}, func(w io.Writer) {
-		told := *proven
-		if f.Undone() || f.Standing == history.Kept && told.LaterRecovery == known.Recovery.Epoch {
-			told.LaterRecovery = 0 // the line above has the certificate's word
+func readKnownHistory(chain *trust.Chain, paths []string) (certified.History, error) {
+	h := certified.History{Chain: chain}
+	for _, path := range paths {
+		c, err := input.ReadText(path, input.MaxEvidence, certificate.Parse)
+		if err != nil {
+			return h, err
 		}
-		fmt.Fprint(w, describeFate(known, f, proven.Answer != nil), told.Describe())
-	})
-	if err != nil {
-		return err
-	}
-	if proven.Answer != nil {
-		if err := proven.Answer.Query.CheckVersion(known.Chain.Epoch(proven.Checkpoint.Epoch).Config.Rules); err != nil {
-			return meaninglessError{fmt.Errorf("the proof is genuine, but shows nothing about any set, since %w", err)}
+		if err := h.Add(chain, path, c); err != nil {
+			return h, err
 		}
 	}
-	return errorOfFates(known, f)
+	return h, nil
 }
 
-// meaninglessError ends the verification of an answer to a query that its checkpoint could not answer.
-type meaninglessError struct{ error }
-
-func (meaninglessError) ExitCode() int { return statusUndecided }
-
-func verifyFork(cmd *cobra.Command, known certified.History, file []byte) error {
-	f, err := receipt.ParseFork(file)
+func (f *verifyFlags) checkCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file []byte) (none verifying.Report, _ error) {
+	c, err := verifying.ParseCertificate(file)
 	if err != nil {
-		return err
-	}
-	proven, err := f.Verify(known.Chain)
-	if err != nil {
-		return err
-	}
-	return output.Print(cmd, struct {
-		Valid bool `json:"valid"`
-		*receipt.ProvenFork
-	}{true, proven}, func(w io.Writer) { fmt.Fprint(w, proven.Describe()) })
-}
-
-func (f *verifyFlags) verifyCertificate(cmd *cobra.Command, chain *trust.Chain, path string, file []byte) error {
-	c, err := certificate.Parse(file)
-	if err != nil {
-		return fmt.Errorf("not a receipt, an answer with a proof, or a certificate that this release reads: %w", err)
+		return none, err
 	}
 	v, err := certified.Verify(chain, path, c)
 	if err != nil {
-		return err
+		return none, err
 	}
-	proven := v.Proven()
-	notProven := v.NotProven()
 	if !f.replays() {
-		notProven = append([]string{"That the verdicts and the state root follow from the log. To replay a copy of it, add --log."}, notProven...)
-	} else {
-		changes, err := f.recompute(cmd, v)
-		if err != nil {
-			return err
-		}
-		proven = append(proven, fmt.Sprintf("Recomputed: replaying the log's %d changes, with every signature checked, gives the same verdicts and the same state root.", changes))
-		if f.dir != "" {
-			notProven = append(notProven, "That the progress in --dir is true. It is believed, so it must be your own.")
-		}
+		return verifying.OfCertificate(chain, v, nil), nil
 	}
-	r := v.Record
-	return output.Print(cmd, map[string]any{
-		"valid": true, "kind": "certificate", "registry": chain.Name(), "epoch": r.Epoch, "head": r.Head, "checkpoint": v.Opening.Number,
-		"state_root": r.StateRoot, "quarantine_root": r.QuarantineRoot, "quarantined": v.Quarantined, "gives_up": r.GivesUp(),
-		"recomputed": f.replays(), "proven": proven, "not_proven": notProven,
-	}, func(w io.Writer) {
-		fmt.Fprintf(w, "A valid certificate of the recovery that opened epoch %d of %s.\n", r.Epoch, chain.Name())
-		output.PrintList(w, "\nProven:", proven)
-		output.PrintList(w, "\nNot proven:", notProven)
-	})
+	changes, err := f.recompute(cmd, v)
+	if err != nil {
+		return none, err
+	}
+	return verifying.OfCertificate(chain, v, &verifying.Replay{Changes: changes, Resumed: f.dir != ""}), nil
 }
 
 // recompute replays the copies that the flags name, and returns how many changes they hold.

@@ -1,48 +1,36 @@
 package reader
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
 
-	"github.com/spf13/cobra"
-
-	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/certified"
+	"meridian.example/cadastre/internal/incident/verifying"
 	"meridian.example/cadastre/internal/node/server/rdap"
 	"meridian.example/cadastre/internal/node/server/reading"
 	"meridian.example/cadastre/internal/node/server/whois"
-	"meridian.example/cadastre/notice"
-	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
 
-// verifierOf returns what checks file, or nil if it can only be a certificate.
-func verifierOf(file []byte) func(*cobra.Command, certified.History, []byte) error {
-	switch {
-	case receipt.Is(file):
-		return verifyReceipt
-	case receipt.IsFork(file):
-		return verifyFork
-	case notice.Is(file):
-		return verifyNotice
+// checkOf returns what checks file, or nil if it can only be a certificate.
+func checkOf(file []byte) verifying.Check {
+	switch check := verifying.CheckOf(file); {
+	case check != nil:
+		return check
 	case whois.Is(file):
-		return verifyReading("whois", whois.Verify)
+		return checkReading("whois", whois.Verify)
 	case rdap.Is(file):
-		return verifyReading("rdap", rdap.Verify)
-	case history.Is(file):
-		return verifyHistory
+		return checkReading("rdap", rdap.Verify)
 	}
 	return nil
 }
 
-func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Proven, error)) func(*cobra.Command, certified.History, []byte) error {
-	return func(cmd *cobra.Command, known certified.History, file []byte) error {
+func checkReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Proven, error)) verifying.Check {
+	return func(known certified.History, file []byte) (report verifying.Report, _ error) {
 		answers, err := verify(known.Chain, file)
 		if err != nil {
-			return err
+			return report, err
 		}
 		type judged struct {
 			reading.Proven
@@ -55,10 +43,10 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 			f := known.FateOfAnswers(a.Epoch, false, a.Answers...)
 			all, fates = append(all, judged{a, f}), append(fates, f)
 		}
-		result := map[string]any{"valid": !isPartial, "kind": kind, "answers": all}
-		err = output.Print(cmd, result, func(w io.Writer) {
+		report.Kind, report.Value = kind, map[string]any{"valid": !isPartial, "kind": kind, "answers": all}
+		report.Print = func(w io.Writer) {
 			for _, a := range all {
-				fmt.Fprint(w, describeFate(known, a.Fate, true))
+				fmt.Fprint(w, verifying.DescribeFate(known, a.Fate, true))
 				at := fmt.Sprintf("checkpoint %s of %s, cosigned as of %s", a.Checkpoint, a.Registry, a.Cosigned)
 				if a.Unproven == "" {
 					fmt.Fprintf(w, "Proven: this was the whole answer to %q at %s.\n", a.Request, at)
@@ -77,14 +65,11 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 				}
 			}
 			fmt.Fprintln(w, "Not proven: that it is what you asked, that it is still the answer, or that every change behind it was authorized.")
-		})
-		if err != nil {
-			return err
 		}
-		if err := errorOfFates(known, fates...); err != nil || !isPartial {
-			return err
+		if report.Doubt = verifying.DoubtOf(known, fates...); report.Doubt == nil && isPartial {
+			report.Doubt = oldWordingError{}
 		}
-		return oldWordingError{}
+		return report, nil
 	}
 }
 
@@ -94,30 +79,4 @@ func (oldWordingError) Error() string {
 	return "the answer is in an old wording, and is not proven: ask an up-to-date replica again, or verify it with the release that wrote it"
 }
 
-func (oldWordingError) ExitCode() int { return statusUndecided }
-
-func verifyHistory(cmd *cobra.Command, known certified.History, file []byte) error {
-	h, err := history.Verify(known.Chain, file)
-	if err != nil {
-		return err
-	}
-	// Only what the certificate judges counts. What the history itself shows as set aside is no surprise.
-	judged := []certified.Fate{{Outdated: known.IsOutdatedFor(h.Checkpoint.Epoch)}}
-	known.Chain = h.Chain()
-	for i := range h.Items {
-		item := &h.Items[i]
-		if known.HasLaterWord(h.Checkpoint.Epoch, item) {
-			item.Standing, item.Verdict = known.Standing(h.Checkpoint.Epoch, item.Index, item.ID)
-			judged = append(judged, certified.Fate{Standing: item.Standing})
-		}
-	}
-	err = output.Print(cmd, struct {
-		Valid bool   `json:"valid"`
-		Kind  string `json:"kind"`
-		*history.History
-	}{true, "history", h}, func(w io.Writer) { printHistory(w, h) })
-	if err = cmp.Or(err, errorOfFates(known, judged...)); err == nil && slices.ContainsFunc(h.Items, func(item history.Item) bool { return item.Standing == history.Unknown }) {
-		return undecidedError{}
-	}
-	return err
-}
+func (oldWordingError) ExitCode() int { return verifying.StatusUndecided }

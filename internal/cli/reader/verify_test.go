@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/certified"
+	"meridian.example/cadastre/internal/incident/verifying"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/reading"
 	"meridian.example/cadastre/internal/node/server/servertest"
@@ -32,7 +33,7 @@ func TestAFencesReasonDoesNotMakeACertificatePassForAnotherFile(t *testing.T) {
 	for _, reason := range []string{"cadastre history shows a forgery", `"format": "cadastre history 1"`, "cadastre fork 1", "rdapConformance"} {
 		record := e.Draft(trust.Recovery, checkpoint.EmptyTree(), e.Fence(reason), nil)
 		file, err := (&certificate.Certificate{Format: certificate.Format, Records: []*trust.Record{record}}).Marshal()
-		if err != nil || verifierOf(file) != nil {
+		if err != nil || checkOf(file) != nil {
 			t.Errorf("with the reason %q it is not verified as a certificate (%v)", reason, err)
 		}
 	}
@@ -58,10 +59,8 @@ func TestAnAnswerIsUndoneWithADocumentThatItShows(t *testing.T) {
 		text := func(*trust.Chain, []byte) ([]reading.Proven, error) {
 			return []reading.Proven{{Epoch: 1, Answers: []*state.Answer{answer}}}, nil
 		}
-		cmd := new(cobra.Command)
-		cmd.SetOut(io.Discard)
-		if err := verifyReading("whois", text)(cmd, known, nil); !errors.As(err, new(undecidedError)) {
-			t.Errorf("%s: a text that shows no documents gives %v", name, err)
+		if report, err := checkReading("whois", text)(known, nil); err != nil || statusOf(report.Doubt) != verifying.StatusUndecided {
+			t.Errorf("%s: a text that shows no documents gives %v, %v", name, report.Doubt, err)
 		}
 	}
 }
@@ -90,12 +89,16 @@ func TestAListThatShowsAVoidedPieceAtItsEdgeIsUndone(t *testing.T) {
 		Recovery: &trust.Record{Epoch: 2, Head: checkpoint.Tree{Size: uint64(r.View().Tree.N)}},
 		Verdicts: verdict.List{{Index: forged, Class: verdict.Voided, Fault: rules.Voided}}.Store(),
 	}
-	cmd := new(cobra.Command)
-	cmd.SetOut(io.Discard)
-	err = verifierOf(answer)(cmd, known, answer)
-	if undone, ok := errors.AsType[undoneError](err); !ok || undone.ExitCode() != 4 {
-		t.Errorf("it ends with: %v", err)
+	if report, err := checkOf(answer)(known, answer); err != nil || statusOf(report.Doubt) != 4 {
+		t.Errorf("it ends with: %v, %v", report.Doubt, err)
 	}
+}
+
+func statusOf(doubt error) int {
+	if coded, ok := doubt.(interface{ ExitCode() int }); ok { //nolint:errorlint // a doubt wraps nothing
+		return coded.ExitCode()
+	}
+	return 0
 }
 
 // A replica can write any wording. Wording 3 can leave objects out of a list, under a true proof.
@@ -113,7 +116,7 @@ func TestAListInAnOldWordingIsNotCalledComplete(t *testing.T) {
 	var out strings.Builder
 	cmd := new(cobra.Command)
 	cmd.SetOut(&out)
-	err = verifierOf(answer)(cmd, certified.History{Chain: chain}, answer)
+	err = new(verifyFlags).verify(cmd, chain, "answer", answer)
 	if old, ok := errors.AsType[oldWordingError](err); !ok || old.ExitCode() != 3 || strings.Contains(out.String(), "whole answer") {
 		t.Errorf("it ends with %v, after:\n%s", err, &out)
 	}

@@ -33,6 +33,7 @@ func upCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			pageErr := c.ServePage(cmd.Context()) // The registry is of use without it.
 			return output(cmd, c, func(w io.Writer) {
 				fmt.Fprintf(w, "Serving: %d replicas, %d witnesses with a quorum of %d, and %d mirrors.\n",
 					len(c.Replicas), len(c.Witnesses), c.Quorum, len(c.Mirrors))
@@ -40,6 +41,11 @@ func upCommand() *cobra.Command {
 				fmt.Fprintf(w, "  API    %s\n  RDAP   %s\n  WHOIS  %s\n", first.URL, first.RDAP, first.WHOIS)
 				for _, n := range c.Followers {
 					fmt.Fprintf(w, "  %s: API %s, RDAP %s, WHOIS %s\n", n.Name, n.URL, n.RDAP, n.WHOIS)
+				}
+				if pageErr != nil {
+					fmt.Fprintf(w, "Page:  none, since %v\n", pageErr)
+				} else {
+					fmt.Fprintf(w, "Page:  %s\n", c.Page.URL)
 				}
 				fmt.Fprintf(w, "Try:   cadastre status --trust %s\nStop:  cadastre-drill down --dir %s\n", c.Trust, c.Dir)
 			})

@@ -107,16 +107,18 @@ type Node struct {
 // A Cluster is the nodes in one directory. It is safe for concurrent use on
 // different nodes.
 type Cluster struct {
-	Version   int      `json:"version"`
-	Dir       string   `json:"dir"`
-	Trust     string   `json:"trust"` // file
-	Replicas  []*Node  `json:"replicas"`
-	Witnesses []*Node  `json:"witnesses"`
-	Mirrors   []*Node  `json:"mirrors"`
-	Followers []*Node  `json:"followers,omitempty"`
-	Quorum    int      `json:"quorum"`
-	Imports   []string `json:"imports,omitempty"`
-	Keys      KeyFiles `json:"keys"`
+	Version   int     `json:"version"`
+	Dir       string  `json:"dir"`
+	Trust     string  `json:"trust"` // file
+	Replicas  []*Node `json:"replicas"`
+	Witnesses []*Node `json:"witnesses"`
+	Mirrors   []*Node `json:"mirrors"`
+	Followers []*Node `json:"followers,omitempty"`
+	// Page serves the members' page, if ServePage was called. It is no node of the registry.
+	Page    *Node    `json:"page,omitempty"`
+	Quorum  int      `json:"quorum"`
+	Imports []string `json:"imports,omitempty"`
+	Keys    KeyFiles `json:"keys"`
 	// Unbound is the founding's custodian, until the trustees' orders have bound it.
 	Unbound sig.PublicKey `json:"unbound_custodian,omitzero"`
 
@@ -244,8 +246,11 @@ func (c *Cluster) matches(o Options) error {
 
 // Down stops every node.
 func (c *Cluster) Down() error {
-	// Replicas first, so that an open round can finish.
-	return errors.Join(c.Stop(slices.Concat(c.Replicas, c.Followers)...), c.Stop(c.Cosigners()...))
+	first := slices.Concat(c.Replicas, c.Followers) // so that an open round can finish
+	if c.Page != nil {
+		first = append(first, c.Page)
+	}
+	return errors.Join(c.Stop(first...), c.Stop(c.Cosigners()...))
 }
 
 // ReplaceReplicas kills the replicas and starts fresh ones from a recovery's seed,

@@ -42,6 +42,9 @@ func (c *Cluster) unusedPorts(count int) (ports addresses, _ error) {
 	for _, n := range c.Nodes() {
 		taken[n.Address()], taken[hostPort(n.RDAP)], taken[n.WHOIS], taken[n.Peer] = true, true, true, true
 	}
+	if c.Page != nil {
+		taken[c.Page.pageAddress()] = true
+	}
 	for len(ports) < count {
 		free, err := FreePorts(count - len(ports))
 		if err != nil {

@@ -12,10 +12,10 @@ import (
 // markDoubts tells the client of a fence or an alarm. They are headers, which older clients pass over.
 func (v *Served) markDoubts(ctx *fasthttp.RequestCtx) {
 	if v.Alarm != nil {
-		ctx.Response.Header.Set(api.HeaderAlarm, strconv.FormatUint(v.Alarm.Index, 10))
+		mark(ctx, api.HeaderAlarm, strconv.FormatUint(v.Alarm.Index, 10))
 	}
 	if v.Fence != nil {
-		ctx.Response.Header.Set(api.HeaderFenced, strconv.FormatUint(v.Epoch, 10))
+		mark(ctx, api.HeaderFenced, strconv.FormatUint(v.Epoch, 10))
 	}
 }
 

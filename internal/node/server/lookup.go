@@ -63,7 +63,7 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 // markHolds tells a client that cares to ask for the status, since no proof has room for a hold.
 func (s *Server) markHolds(ctx *fasthttp.RequestCtx) {
 	if len(s.holds()) > 0 {
-		ctx.Response.Header.Set(api.HeaderHolds, "1")
+		mark(ctx, api.HeaderHolds, "1")
 	}
 }
 

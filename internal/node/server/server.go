@@ -249,10 +249,15 @@ func (s *Server) dispatch(ctx *fasthttp.RequestCtx) {
 }
 
 func (s *Server) run(ctx *fasthttp.RequestCtx, r route) {
-	if string(ctx.Method()) != r.method && (r.method != fasthttp.MethodGet || !ctx.IsHead()) {
+	switch {
+	case string(ctx.Method()) == r.method || r.method == fasthttp.MethodGet && ctx.IsHead():
+		if err := r.handle(ctx); err != nil {
+			s.fail(ctx, err)
+		}
+	case ctx.IsOptions():
+		answerPreflight(ctx, r.method)
+	default:
 		s.fail(ctx, failure(api.CodeBadRequest, "%q takes %s", ctx.Path(), r.method))
-	} else if err := r.handle(ctx); err != nil {
-		s.fail(ctx, err)
 	}
 }
 
@@ -267,6 +272,7 @@ func (s *Server) finish(ctx *fasthttp.RequestCtx) {
 		ctx.SetConnectionClose() // the unread body would pass for the next request
 	}
 	s.holdLargeReply(ctx)
+	allowAnyOrigin(ctx)
 	if len(ctx.Response.Header.Peek(fasthttp.HeaderCacheControl)) == 0 {
 		ctx.Response.Header.Set(fasthttp.HeaderCacheControl, revalidate)
 	}

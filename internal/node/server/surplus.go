@@ -20,7 +20,7 @@ const surplusLasts = 2 * time.Second
 var surplusReply = func() []byte {
 	body, _ := json.Marshal(failure(api.CodeBusy, "this replica, or your address at it, has too many connections; close some, or use another replica")) // two strings always encode
 	const status = http.StatusTooManyRequests
-	return fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nContent-Type: %s\r\nContent-Length: %d\r\nCache-Control: no-store\r\nConnection: close\r\n\r\n%s",
+	return fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nContent-Type: %s\r\nContent-Length: %d\r\nCache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n%s",
 		status, http.StatusText(status), typeJSON, len(body), body)
 }()
 

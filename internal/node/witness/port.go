@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"strings"
 )
 
 // A Cost is the kind of work that a stranger's call of a route can cause. It decides which turn the call takes.
@@ -59,13 +60,24 @@ func NewPort(uploadRoom int, tables ...Table) http.Handler {
 			mux = next
 		}
 		for _, route := range table {
-			mux.Handle(route.Pattern, route.bounded(bodies, replies))
+			mux.Handle(route.Pattern, route.forPages(route.bounded(bodies, replies)))
 		}
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Some caches keep a reply that says nothing for minutes, which would hide a fence or a new epoch.
 		w.Header().Set("Cache-Control", "no-cache")
 		port.ServeHTTP(w, r)
+	})
+}
+
+// forPages lets any web page read what anyone may. No preflight is answered, so a page can make no signed call.
+func (r Route) forPages(next http.Handler) http.Handler {
+	if r.Cost == Signed || strings.HasPrefix(r.Pattern, http.MethodPost) || r.Pattern == "GET /metrics" {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		next.ServeHTTP(w, req)
 	})
 }
 

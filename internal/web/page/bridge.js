@@ -15,12 +15,15 @@ const underWay = new Map();
 let lastId = 0;
 /** @type {CallError | undefined} */
 let stopped;
+/** @type {PromiseWithResolvers<Worker | undefined>} */
+const ready = Promise.withResolvers();
 
 /** @param {string} message */
 function stop(message) {
   stopped ??= new CallError("failed", message);
   for (const { reject } of underWay.values()) reject(stopped);
   underWay.clear();
+  ready.resolve(undefined);
 }
 
 /** @param {string} name */
@@ -48,20 +51,20 @@ async function start() {
   const worker = newWorker();
   worker.onerror = (event) => stop(`The page's program has stopped (${event.message ?? "it did not load"}). Reload the page.`);
   worker.onmessage = ({ data }) => {
+    if (data.ready) return ready.resolve(worker);
     if (data.stopped) return stop(data.stopped);
     const waiting = underWay.get(data.id);
-    if (data.progress) return waiting?.onProgress?.(JSON.parse(data.progress));
+    if (data.progress) return waiting?.onProgress?.(data.progress);
     underWay.delete(data.id);
     if (data.kind) waiting?.reject(new CallError(data.kind, data.message));
     else waiting?.resolve(JSON.parse(data.reply));
   };
   const text = async (/** @type {string} */ name) => (await fetchOwn(name)).text();
-  const [program, trust, sums] = await Promise.all([compile(), text("registry.trust"), text("SHA256SUMS")]);
-  worker.postMessage({ program, trust, sums });
-  return worker;
+  const [program, trust, sums, release] = await Promise.all([compile(), text("registry.trust"), text("SHA256SUMS"), text("RELEASE")]);
+  worker.postMessage({ program, trust, sums, release });
 }
 
-const started = start().catch((error) => stop(`The page could not start: ${error.message}.`));
+start().catch((error) => stop(`The page could not start: ${error.message}.`));
 
 /**
  * Makes a call, which waits for the program to load. It rejects only with a CallError.
@@ -72,7 +75,7 @@ const started = start().catch((error) => stop(`The page could not start: ${error
  * @returns {Promise<Calls[Name]["reply"]>}
  */
 export async function call(name, request, { signal, onProgress } = {}) {
-  const worker = await started;
+  const worker = await ready.promise;
   if (stopped || !worker) throw stopped;
   if (signal?.aborted) throw new CallError("cancelled", "The call was cancelled.");
   const id = ++lastId;

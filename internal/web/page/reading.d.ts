@@ -75,6 +75,8 @@ export interface Proof {
   cosigned: string;
   /** As of the reply. It is left out if this device's clock is behind. */
   ageSeconds?: number;
+  /** It is old enough that a person should be told. */
+  stale?: boolean;
   witnesses: Cosigners;
   mirrors: Cosigners;
   proven: string[];
@@ -133,7 +135,10 @@ export interface Holder {
 
 export interface Contact {
   key: string;
+  /** With any range. */
   roles: string;
+  roleNames: string[];
+  range?: string;
   origin: string;
 }
 
@@ -148,6 +153,10 @@ export interface RegisteredRecord {
   title: string;
   /** Also a query. */
   numbers: string;
+  /** It is the holding's own record, and no assignment. This and the next two are as a RecordRequest takes them. */
+  holding?: boolean;
+  range: string;
+  at?: string;
   fields: Field[];
   origin: string;
 }
@@ -186,7 +195,7 @@ export interface Lookup {
   holder?: Holder;
   /** For a holder, the first page of them comes too. */
   holdings?: Holding[];
-  /** For "inside", records' routes are in `routing` too. */
+  /** For "inside", those of the very same numbers come first, and routes are in `routing`. */
   records?: RegisteredRecord[];
   routing?: Routing[];
   sets?: AsSet[];

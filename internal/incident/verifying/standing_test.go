@@ -1,12 +1,10 @@
-package reader
+package verifying
 
 import (
 	"errors"
 	"io"
 	"net/http"
 	"testing"
-
-	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
@@ -29,7 +27,7 @@ func TestACertificateCannotTellWhatALaterRecoveryKept(t *testing.T) {
 	receipts := []*receipt.Proven{{Checkpoint: checkpoint.Number{Epoch: 1}, Index: 3}, {Checkpoint: checkpoint.Number{Epoch: 2}, Index: known.Recovery.Head.Size + 5}}
 	for _, wantUndecided := range []bool{false, true} {
 		for _, p := range receipts {
-			if err := errorOfFates(known, known.FateOf(p)); errors.As(err, new(undecidedError)) != wantUndecided {
+			if err := DoubtOf(known, known.FateOf(p)); errors.As(err, new(undecidedError)) != wantUndecided {
 				t.Errorf("entry %d, with %d epochs known: %v", p.Index, known.Chain.Current().Number, err)
 			}
 		}
@@ -52,9 +50,7 @@ func TestAHistoryWithoutAVerdictIsUndecided(t *testing.T) {
 		t.Fatal(err)
 	}
 	file, _ := h.Marshal()
-	cmd := new(cobra.Command)
-	cmd.SetOut(io.Discard)
-	if err := verifyHistory(cmd, certified.History{Chain: r.Trust}, file); !errors.As(err, new(undecidedError)) {
+	if err := doubtOfFile(t, certified.History{Chain: r.Trust}, file); !errors.As(err, new(undecidedError)) {
 		t.Errorf("it ends with: %v", err)
 	}
 }
@@ -74,10 +70,8 @@ func TestAnOutdatedCertificateDecidesNoAnswerOrHistory(t *testing.T) {
 		t.Fatal(err)
 	}
 	file, _ := h.Marshal()
-	cmd := new(cobra.Command)
-	cmd.SetOut(io.Discard)
 	for _, wantUndecided := range []bool{false, true} {
-		for kind, err := range map[string]error{"history": verifyHistory(cmd, known, file), "answer": errorOfFates(known, known.FateOfAnswers(2, true))} {
+		for kind, err := range map[string]error{"history": doubtOfFile(t, known, file), "answer": DoubtOf(known, known.FateOfAnswers(2, true))} {
 			if errors.As(err, new(undecidedError)) != wantUndecided {
 				t.Errorf("the %s, with %d epochs known: %v", kind, known.Chain.Current().Number, err)
 			}
@@ -122,10 +116,17 @@ func TestNeitherServerNorVerifyShowsASetAbsentBeforeVersion7(t *testing.T) {
 			t.Fatal(err)
 		}
 		saved.Query, saved.StateProof = q.String(), r.View().State.AppendProof(nil, q)
-		cmd := new(cobra.Command)
-		cmd.SetOut(io.Discard)
-		if err := verifyReceipt(cmd, certified.History{Chain: r.View().Chain}, saved.Marshal()); isAnswered && err != nil || !isAnswered && !errors.As(err, new(meaninglessError)) {
+		if err := doubtOfFile(t, certified.History{Chain: r.View().Chain}, saved.Marshal()); isAnswered && err != nil || !isAnswered && !errors.As(err, new(meaninglessError)) {
 			t.Errorf("under version %d, verify ends with: %v", version, err)
 		}
 	}
+}
+
+func doubtOfFile(t *testing.T, known certified.History, file []byte) error {
+	t.Helper()
+	report, err := CheckOf(file)(known, file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report.Doubt
 }

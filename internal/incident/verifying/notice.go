@@ -1,12 +1,10 @@
-package reader
+package verifying
 
 import (
 	"fmt"
 	"io"
 
-	"github.com/spf13/cobra"
-
-	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/base/printable"
 	"meridian.example/cadastre/internal/incident/certified"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
@@ -14,16 +12,17 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-func verifyNotice(cmd *cobra.Command, known certified.History, file []byte) error {
+func checkNotice(known certified.History, file []byte) (Report, error) {
 	n, err := notice.Verify(known.Chain, file)
 	if err != nil {
-		return err
+		return Report{}, err
 	}
-	return output.Print(cmd, struct {
+	value := struct {
 		Valid bool   `json:"valid"`
 		Kind  string `json:"kind"`
 		*notice.Notice
-	}{true, "notice", n}, func(w io.Writer) { printNotice(w, n) })
+	}{true, "notice", n}
+	return Report{Kind: "notice", Value: value, Print: func(w io.Writer) { printNotice(w, n) }}, nil
 }
 
 func printNotice(w io.Writer, n *notice.Notice) {
@@ -67,7 +66,7 @@ func printNotice(w io.Writer, n *notice.Notice) {
 	if n.Complete {
 		fmt.Fprintln(w, "The list is complete: this recovery set aside no other change that names this holder.")
 	}
-	output.PrintList(w, "Not proven:", n.NotProven)
+	printable.List(w, "Not proven:", n.NotProven)
 }
 
 func printWiped(w io.Writer, n *notice.Notice) {

@@ -1,33 +1,17 @@
-package reader
+package verifying
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/certified"
-	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
-func readKnownHistory(chain *trust.Chain, paths []string) (certified.History, error) {
-	h := certified.History{Chain: chain}
-	for _, path := range paths {
-		c, err := input.ReadText(path, input.MaxEvidence, certificate.Parse)
-		if err != nil {
-			return h, err
-		}
-		if err := h.Add(chain, path, c); err != nil {
-			return h, err
-		}
-	}
-	return h, nil
-}
-
-// statusUndecided is the exit status when a proof is genuine, but does not settle whether what it shows is right.
-const statusUndecided = 3
+// StatusUndecided is the exit status when a proof is genuine, but does not settle whether what it shows is right.
+const StatusUndecided = 3
 
 type undecidedError struct{ epoch uint64 }
 
@@ -38,10 +22,10 @@ func (e undecidedError) Error() string {
 	return fmt.Sprintf("the proof is genuine, but the certificate of epoch %d cannot tell whether what it shows still stands: ask the registry again", e.epoch)
 }
 
-func (undecidedError) ExitCode() int { return statusUndecided }
+func (undecidedError) ExitCode() int { return StatusUndecided }
 
-// errorOfFates is the error that the worst of some fates calls for, or nil.
-func errorOfFates(h certified.History, fates ...certified.Fate) error {
+// DoubtOf is the error that the worst of some fates calls for, or nil.
+func DoubtOf(h certified.History, fates ...certified.Fate) error {
 	switch {
 	case slices.ContainsFunc(fates, certified.Fate.Undone):
 		return undoneError{h.Recovery.Epoch}
@@ -51,8 +35,8 @@ func errorOfFates(h certified.History, fates ...certified.Fate) error {
 	return nil
 }
 
-// describeFate says in plain words what became of a change or an answer.
-func describeFate(h certified.History, f certified.Fate, isAnswer bool) string {
+// DescribeFate says in plain words what became of a change or an answer.
+func DescribeFate(h certified.History, f certified.Fate, isAnswer bool) string {
 	what := "this change"
 	if isAnswer {
 		what = "a change that this answer rests on"
@@ -91,4 +75,7 @@ func (e undoneError) Error() string {
 	return fmt.Sprintf("the proof is genuine, but what it shows does not stand after the recovery that opened epoch %d", e.epoch)
 }
 
-func (undoneError) ExitCode() int { return output.StatusFound }
+func (undoneError) ExitCode() int { return findings.FoundStatus }
+
+// IsUndone reports whether a Report's Doubt is certain.
+func IsUndone(doubt error) bool { return errors.As(doubt, new(undoneError)) }

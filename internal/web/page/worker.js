@@ -1,0 +1,25 @@
+// Runs the Go client, which then takes the messages of bridge.js. See internal/web/wasm.
+
+import "./wasm_exec.js";
+import { openFileSystem } from "./storage.js";
+
+const scope = /** @type {any} */ (globalThis);
+
+/** @param {string} why */
+const stop = (why) => scope.postMessage({ stopped: why });
+
+scope.onmessage = async (/** @type {MessageEvent} */ { data: { program, ...site } }) => {
+  try {
+    Object.assign(scope.fs, await openFileSystem());
+  } catch (error) {
+    return stop(`This browser gives the page no storage, which it needs to notice a registry that goes back (${error}). Allow this site to store data.`);
+  }
+  try {
+    scope.site = site;
+    const go = new scope.Go();
+    await go.run(await WebAssembly.instantiate(program, go.importObject));
+    stop("The page's program has ended. Reload the page.");
+  } catch (error) {
+    stop(`The page's program has failed (${error}). Reload the page.`);
+  }
+};

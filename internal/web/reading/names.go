@@ -1,0 +1,112 @@
+package reading
+
+import (
+	"cmp"
+	"context"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/rpsl"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+)
+
+type Party struct {
+	ID     string `json:"id"`
+	Handle string `json:"handle"`
+	Name   string `json:"name"`
+	Query  string `json:"query"`
+}
+
+func partyOf(h *state.Holder) Party {
+	p := partyWith(h.ID, h.Handle)
+	p.Name = cmp.Or(rpsl.Name(cmp.Or(h.Fields["org-name"], h.Fields["name"])), p.Name)
+	return p
+}
+
+// partyWith asks by the id, since a handle can move.
+func partyWith(id entry.HolderID, handle string) Party {
+	return Party{ID: id.String(), Handle: handle, Name: cmp.Or(handle, id.Short()), Query: "holder:" + id.String()}
+}
+
+// names are what some holders and their keys are called now.
+type names struct {
+	// handles are by the short form of the id.
+	handles map[string]string
+	keys    map[sig.PublicKey]string
+}
+
+const namesAreOfToday = "That each holder had its handle, or its contacts, at the time. The names shown are today's."
+
+func nameAll(ctx context.Context, c *client.Client, holders []entry.HolderID) (names, error) {
+	n := names{map[string]string{}, map[sig.PublicKey]string{}}
+	asked := map[entry.HolderID]bool{}
+	var queries []state.Query
+	for _, id := range holders {
+		if !asked[id] {
+			asked[id], queries = true, append(queries, state.Query{Kind: state.QueryHolder, Holder: id})
+		}
+	}
+	found, err := c.LookupMany(ctx, queries)
+	for _, a := range found {
+		if h := a.Holder; h != nil {
+			n.add(h)
+		}
+	}
+	for _, trustee := range c.Chain().Current().Config.Trustees {
+		n.keys[trustee.Key] = "the trustee " + trustee.Name
+	}
+	return n, err
+}
+
+func (n names) add(h *state.Holder) {
+	short, handle := h.ID.Short(), cmp.Or(h.Handle, h.ID.Short())
+	if _, isShared := n.handles[short]; isShared { // Two ids can be ground to start alike.
+		n.handles[short] = short
+	} else {
+		n.handles[short] = handle
+	}
+	for _, contact := range h.Contacts {
+		if known := n.keys[contact.Key]; known != "" { // Anyone can list another's key.
+			n.keys[contact.Key] = known + " and of " + handle
+		} else {
+			n.keys[contact.Key] = "a contact of " + handle
+		}
+	}
+}
+
+var idOrQuote = regexp.MustCompile(`"(?:\\.|[^"\\])*"|\b[0-9a-f]{16}\b`)
+
+// in puts handles for the ids of a change's parties in its description. Quoted values are left as they were signed.
+func (n names) in(text string, parties []entry.HolderID) string {
+	return idOrQuote.ReplaceAllStringFunc(text, func(word string) string {
+		for _, id := range parties {
+			if id.Short() == word {
+				return cmp.Or(n.handles[word], word)
+			}
+		}
+		return word
+	})
+}
+
+type Signer struct {
+	Key  string `json:"key"`
+	Name string `json:"name,omitempty"`
+}
+
+func (n names) signers(keys []sig.PublicKey) (all []Signer) {
+	for _, key := range keys {
+		all = append(all, Signer{key.String(), n.keys[key]})
+	}
+	return all
+}
+
+// sentence gives a clause its capital and its full stop.
+func sentence(clause string) string {
+	first, size := utf8.DecodeRuneInString(clause)
+	return strings.TrimSuffix(string(unicode.ToUpper(first))+clause[size:], ".") + "."
+}
