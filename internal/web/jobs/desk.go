@@ -6,6 +6,7 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -143,9 +144,9 @@ func (d *Desk) find(name string) (*draft, error) {
 	return nil, errors.New("the page no longer has this draft: open its link or file again, or draft it anew")
 }
 
-// put names a draft, and keeps it. A name is never used again, even after a reload.
+// put names a draft, and keeps it. No name ever stands for other bytes, even after a reload.
 func (d *Desk) put(added *draft) Drafted {
-	added.name = rand.Text()
+	added.name = cmp.Or(added.name, rand.Text())
 	for _, change := range added.changes {
 		added.size += len(change.Bytes())
 		for _, document := range change.Documents {

@@ -20,10 +20,16 @@ import (
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/web/bridge"
+	"meridian.example/cadastre/internal/web/bridge/bridgetest"
 	"meridian.example/cadastre/sig"
 )
+
+func TestTheScriptsTypesAreTheCalls(t *testing.T) {
+	bridgetest.CheckTypes(t, "../page", "JobCalls", New(nil).Calls())
+}
 
 // A scene is a registry in which ALICE has 10.1.0.0/16 and BOB 10.2.0.0/16, behind a relay.
 type scene struct {
@@ -36,6 +42,7 @@ type scene struct {
 }
 
 func newScene(t *testing.T) *scene {
+	testenv.Slow(t)
 	t.Parallel()
 	s := &scene{Registry: servertest.New(t), t: t}
 	s.alice, s.bob = s.Member("ALICE", "10.1.0.0/16"), s.Member("BOB", "10.2.0.0/16")

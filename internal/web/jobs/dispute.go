@@ -79,7 +79,7 @@ func (d *Desk) reviewDispute(ctx context.Context, of *draft, signer *sig.PublicK
 	if statement.Note != "" {
 		effect.add("Note", statement.Note)
 	}
-	r := Review{Kind: "dispute", Title: "A dispute by " + name, Effects: []Effect{effect}, Signed: []Signer{}, Missing: []string{}}
+	r := Review{Kind: "dispute", Title: "A dispute by " + name, Effects: []Effect{effect}, Signed: []SignedBy{}, Missing: []string{}}
 	// The thief may have removed the holder's own keys, so any key may sign, and the log tells whether it counts.
 	actsFor := func(key sig.PublicKey) string {
 		if contact := known.get(statement.Holder).Contact(key); contact.Live {
@@ -88,7 +88,7 @@ func (d *Desk) reviewDispute(ctx context.Context, of *draft, signer *sig.PublicK
 		return "no contact of " + name + " now, and counts only if it was one before the first of these entries"
 	}
 	for _, s := range statement.Signatures {
-		r.Signed = append(r.Signed, Signer{s.Key.String(), actsFor(s.Key)})
+		r.Signed = append(r.Signed, SignedBy{s.Key.String(), actsFor(s.Key)})
 	}
 	if len(r.Signed) == 0 {
 		r.Missing = append(r.Missing, "A key that was a contact before the first of these entries, if possible one with the manage role that was not stolen")

@@ -25,17 +25,17 @@ type ReviewRequest struct {
 
 // A Review is worked out from the bytes that are signed and from proven answers. It shows no word of the drafter's that is not signed.
 type Review struct {
-	Kind       string   `json:"kind"`
-	Title      string   `json:"title"`
-	Effects    []Effect `json:"effects"`
-	Signed     []Signer `json:"signed"`
-	Missing    []string `json:"missing"`
-	CanSign    bool     `json:"canSign"`
-	SignerNote string   `json:"signerNote"`
-	Unsettled  bool     `json:"unsettled"`
+	Kind       string     `json:"kind"`
+	Title      string     `json:"title"`
+	Effects    []Effect   `json:"effects"`
+	Signed     []SignedBy `json:"signed"`
+	Missing    []string   `json:"missing"`
+	CanSign    bool       `json:"canSign"`
+	SignerNote string     `json:"signerNote"`
+	Unsettled  bool       `json:"unsettled"`
 }
 
-type Signer struct {
+type SignedBy struct {
 	Key string `json:"key"`
 	Is  string `json:"is"`
 }
@@ -128,7 +128,7 @@ func (d *Desk) reviewChanges(ctx context.Context, of *draft, signer *sig.PublicK
 		return Review{}, err
 	}
 	known := d.holders(ctx)
-	r := Review{Signed: []Signer{}, Missing: []string{}}
+	r := Review{Signed: []SignedBy{}, Missing: []string{}}
 	r.Kind, r.Title = titleOf(known, of)
 	for i, change := range of.changes {
 		r.Effects = append(r.Effects, effectOf(known, change, reviews[i]))
@@ -136,7 +136,7 @@ func (d *Desk) reviewChanges(ctx context.Context, of *draft, signer *sig.PublicK
 			r.addSigners(of, reviews[i])
 		}
 	}
-	if of.isClaim && !slices.ContainsFunc(r.Signed, func(s Signer) bool { return s.Key == of.claimant().String() }) {
+	if of.isClaim && !slices.ContainsFunc(r.Signed, func(s SignedBy) bool { return s.Key == of.claimant().String() }) {
 		r.Missing = slices.Insert(r.Missing, 0, "The key that claims it")
 	}
 	// Anyone can write in a file that it was sent, and that must not keep a draft from being signed.
@@ -156,7 +156,7 @@ func (d *Desk) reviewChanges(ctx context.Context, of *draft, signer *sig.PublicK
 
 func (r *Review) addSigners(of *draft, review *client.Review) {
 	for _, s := range review.Signers {
-		signer := Signer{s.Key.String(), visible(strings.Join(s.Is, "; "))}
+		signer := SignedBy{s.Key.String(), visible(strings.Join(s.Is, "; "))}
 		if slices.Contains(rules.NewKeys(of.changes[0].Op), s.Key) && signer.Is == "" {
 			signer.Is = "the key that this adds"
 		} else if signer.Is == "" {

@@ -6,12 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/registry/custody"
 	"meridian.example/cadastre/internal/registry/precheck"
 	"meridian.example/cadastre/internal/registry/sending"
 	"meridian.example/cadastre/internal/web/bridge"
@@ -205,47 +202,4 @@ func (d *Desk) noteLaterWrite(ctx context.Context, o *Outcome, change *client.Ch
 		o.Outcome = "impaired"
 		o.Details = append(o.Details, fmt.Sprintf("Entry %d has written to the same thing since. If you still want this change, draft it again.", later))
 	}
-}
-
-type UnsettledList struct {
-	Drafts []Unsettled `json:"drafts"`
-}
-
-type Unsettled struct {
-	Draft string `json:"draft"`
-	Says  string `json:"says"`
-}
-
-// unsettled asks no replica, since it matters most when none answers.
-func (d *Desk) unsettled(context.Context, bridge.Nothing) (UnsettledList, error) {
-	changes, err := d.client.Pending().Changes()
-	slices.SortFunc(changes, func(a, b *client.Change) int {
-		return cmp.Or(cmp.Compare(a.Stamp.Seen, b.Stamp.Seen), cmp.Compare(a.Stamp.Seq, b.Stamp.Seq))
-	})
-	changes = slices.CompactFunc(changes, func(a, b *client.Change) bool { return a.ID() == b.ID() })
-	list := UnsettledList{Drafts: []Unsettled{}}
-	for len(changes) > 0 {
-		n := lengthOfClaim(changes)
-		kept := &draft{changes: slices.Clone(changes[:max(n, 1)]), isClaim: n > 0}
-		list.Drafts = append(list.Drafts, Unsettled{d.put(kept).Draft, capital(changes[0].Op.String())})
-		changes = changes[len(kept.changes):]
-	}
-	return list, err
-}
-
-// lengthOfClaim returns how many of the first changes are one claim, or 0.
-func lengthOfClaim(changes client.Bundle) int {
-	n := 1 + slices.IndexFunc(changes, func(c *client.Change) bool { return c.Op.Code() == entry.CodeSetFields })
-	if file, err := custody.NewFile(changes[:n]); err != nil || !file.IsClaim {
-		return 0
-	}
-	return n
-}
-
-func (d *Desk) forget(_ context.Context, of *draft, _ DraftRequest) (bridge.Nothing, error) {
-	changes := bare(of.changes)
-	for _, change := range changes {
-		change.InDoubt = false
-	}
-	return bridge.Nothing{}, d.settle(&draft{changes: changes, isClaim: of.isClaim}, changes, nil)
 }

@@ -50,7 +50,7 @@ func TestAnUnknownOutcomeOutlastsAReloadAndIsMadeOnce(t *testing.T) {
 	alice.sign(draft)
 	alice.lose(draft, true)
 	alice.refuses("review", ReviewRequest{DraftRequest: DraftRequest{draft}}, "no longer has this draft")
-	shows(t, alice.unsettled(1), "10.1.0.0/28")
+	shows(t, alice.unsettled(1), "10.1.0.0/28", alice.unsettled(1)[0].Draft)
 
 	// The same form gives the same change, which must not undo what came after it.
 	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.1.0.0/28")}

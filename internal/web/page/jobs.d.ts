@@ -241,7 +241,7 @@ export interface Effect {
   documents: EnclosedDocument[];
 }
 
-export interface Signer {
+export interface SignedBy {
   key: string;
   /** Whom the key acts for. */
   is: string;
@@ -252,7 +252,7 @@ export interface Review {
   kind: string;
   title: string;
   effects: Effect[];
-  signed: Signer[];
+  signed: SignedBy[];
   /** Who must still sign. If it is empty, the draft is ready to submit. */
   missing: string[];
   canSign: boolean;
