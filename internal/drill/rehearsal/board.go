@@ -58,6 +58,8 @@ type board struct {
 	// struck is closed once every fault has happened.
 	struck chan struct{}
 
+	// lastSat is the size of the newest base so far.
+	lastSat uint64
 	// What a trustee cannot do without: the entries from the base on, the base itself, and what was logged during the incident.
 	entryBytes, baseBytes uint64
 	laterBytes            uint64

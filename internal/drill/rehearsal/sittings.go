@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -152,9 +153,16 @@ func (b *board) keepBases(kept, made basestore.Folder) error {
 			return fmt.Errorf("keeping the base at entry %d: %w", known.Size, err)
 		}
 		if known.Size <= b.in.expected.Ruling.Reach() {
-			useful, b.result.Base = nil, known.Size
+			b.result.Base = known.Size
+		}
+		if known.Size <= min(b.result.Base, b.lastSat) { // A check that waits for the ruling fetches the base of the sitting before.
+			useful = nil
 		}
 		useful = append(useful, base)
+	}
+	isFirst := b.lastSat == 0
+	if b.lastSat = useful[len(useful)-1].Tree.Size; isFirst {
+		useful = slices.DeleteFunc(useful, func(base *bases.Base) bool { return base.Tree.Size < b.result.Base })
 	}
 	if b.result.Base == 0 {
 		useful = useful[len(useful)-1:] // for the next sitting
