@@ -107,7 +107,9 @@ func (l *Log) Follow(step string, work Work) *Meter {
 				return
 			case <-time.After(pause()):
 				reading := work.read(m.done.Load(), time.Since(start))
-				reading.Step = step
+				if reading.Step = step; work.Unit == "" {
+					reading.Entries, reading.OfEntries = min(max(m.done.Load(), work.First), work.End), work.End
+				}
 				tell(reading)
 			}
 		}
@@ -121,6 +123,8 @@ type Reading struct {
 	// Done and Total count bytes while the step downloads, and its own units otherwise.
 	Done, Total uint64
 	InBytes     bool
+	// Entries of OfEntries have been dealt with. Both are 0 for a step that counts something else.
+	Entries, OfEntries uint64
 	// Left is 0 while nothing is done.
 	Left time.Duration
 	// Text says all that, and the rate.

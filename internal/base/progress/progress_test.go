@@ -35,7 +35,7 @@ func TestAWatcherGetsReadingsInPlaceOfLines(t *testing.T) {
 		meter := log.Follow("replay", Work{End: 10, Bytes: 1100, Downloaded: func() uint64 { return 100 }})
 		time.Sleep(watchInterval + time.Millisecond)
 		meter.Stop()
-		want := []Reading{{Step: "replay", Done: 100, Total: 1100, InBytes: true, Left: 5 * time.Second}, {}}
+		want := []Reading{{Step: "replay", Done: 100, Total: 1100, InBytes: true, OfEntries: 10, Left: 5 * time.Second}, {}}
 		if !slices.Equal(got, want) || lines.Len() > 0 {
 			t.Fatalf("got %+v and the lines %q, want %+v and none", got, lines.String(), want)
 		}

@@ -24,6 +24,13 @@ const mostShown = 5
 // writeAccount tells a trustee what a record does, and whether it is right.
 func writeAccount(w io.Writer, d *recheck.Decision, record *trust.Record, effect *explain.Impact) {
 	f := d.Audit.Findings
+	writeRecomputed(w, d)
+	writeEffect(w, f, record.Ruling, effect)
+	writeCaveats(w, d, record)
+}
+
+func writeRecomputed(w io.Writer, d *recheck.Decision) {
+	f := d.Audit.Findings
 	switch {
 	case len(d.FalseRoots) == 0 && f.Base != nil:
 		fmt.Fprintf(w, "RECOMPUTED on this machine from entry %d on: with the base there, the log's %s give the record's state root and quarantine root.\n",
@@ -34,7 +41,11 @@ func writeAccount(w io.Writer, d *recheck.Decision, record *trust.Record, effect
 	default:
 		fmt.Fprintln(w, "WRONG: the record's roots do not follow from the log. A true record with its ruling would do this:")
 	}
-	writeEffect(w, f, record.Ruling, effect)
+}
+
+// writeCaveats is what only the record can show.
+func writeCaveats(w io.Writer, d *recheck.Decision, record *trust.Record) {
+	f := d.Audit.Findings
 	writeUnruled(w, f, record)
 	writeFaults(w, d.Audit, record, d.Faults)
 	if f.Resumed > f.BaseSize() {

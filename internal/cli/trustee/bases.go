@@ -46,7 +46,11 @@ func basesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			e, age := mirrors.Chain.Current(), ageOfLastSitting(cmd.Context(), mirrors.Chain, rows)
+			var known []trust.KnownBase
+			for _, row := range rows {
+				known = append(known, row.KnownBase)
+			}
+			e, age := mirrors.Chain.Current(), ageOfLastSitting(cmd.Context(), mirrors.Chain, known)
 			return output.Print(cmd, map[string]any{"epoch": e.Number, "needed": e.Config.TrusteeQuorum, "bases": rows, "last_sitting": age}, func(w io.Writer) {
 				if writeBases(w, mirrors.Chain, rows); age != nil {
 					fmt.Fprintln(w, age)
@@ -90,11 +94,7 @@ func listBases(cmd *cobra.Command, mirrors publishing.Mirrors) ([]listedBase, er
 }
 
 // ageOfLastSitting returns nil if no base is vouched.
-func ageOfLastSitting(ctx context.Context, chain *trust.Chain, rows []listedBase) *sitting.Age {
-	var known []trust.KnownBase
-	for _, row := range rows {
-		known = append(known, row.KnownBase)
-	}
+func ageOfLastSitting(ctx context.Context, chain *trust.Chain, known []trust.KnownBase) *sitting.Age {
 	witnesses := snapshots.NewReader()
 	defer witnesses.Close()
 	return sitting.AgeOfLast(known, func(indexes []uint64) []dating.Period { return witnesses.Periods(ctx, chain, indexes) })
@@ -126,9 +126,11 @@ func writeBases(w io.Writer, chain *trust.Chain, rows []listedBase) {
 		fmt.Fprintln(w)
 	}
 	if !slices.ContainsFunc(rows, func(b listedBase) bool { return b.Vouched }) {
-		fmt.Fprintln(w, "No base is vouched, so a trustee's check reads the whole log. A quorum of trustees can change that with `cadastre trustee vouch`.")
+		fmt.Fprintln(w, noBase)
 	}
 }
+
+const noBase = "No base is vouched, so a trustee's check reads the whole log. A quorum of trustees can change that with `cadastre trustee vouch`."
 
 func writeVouches(w io.Writer, vouches []*trust.Vouch) {
 	for _, v := range vouches {

@@ -39,6 +39,7 @@ type recordCheck struct {
 	Wrong          []string   `json:"wrong,omitempty"`
 	Epoch          uint64     `json:"epoch"`
 	Digest         entry.Hash `json:"digest"`
+	Words          string     `json:"words"`
 	StateRoot      entry.Hash `json:"state_root"`
 	QuarantineRoot entry.Hash `json:"quarantine_root"`
 	Quarantined    int        `json:"quarantined"`
@@ -62,6 +63,8 @@ type checkFlags struct {
 	wait      bool
 	fromStart bool
 	ruling    string
+	// isPosted says that the signature has gone to the mailbox, so that nobody has to send it.
+	isPosted bool
 }
 
 func trusteeCheckCommand() *cobra.Command {
@@ -83,13 +86,20 @@ With --key it goes on to sign a record that is right, and then vouches for its h
 The exit status is 4 for one that is wrong.`,
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
-	a := &f.auditor
-	cmd.Flags().StringArrayVar(&a.Sources.Locations, "source", nil, "a copy of the log, a `directory` or URL (repeatable; mirrors that answer are added)")
-	cmd.Flags().StringVar(&a.Dir, "dir", "", "a `directory` of your own, for the report and to spare the next check its time (default: none is kept)")
+	cmd.Flags().StringVar(&f.auditor.Dir, "dir", "", "a `directory` of your own, for the report and to spare the next check its time (default: none is kept)")
 	// --wait takes the download and the replay out of the time that writes are stopped. It is off because a
 	// mistyped name would be waited for. Give it until the record exists. See journal/prepared-directory.md.
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "audit and follow the log until RECORD appears")
 	cmd.Flags().StringVar(&f.ruling, "ruling", "", "with --wait, get ready for the draft ruling in this `file`, whenever it appears or changes")
+	f.addEvidence(cmd)
+	f.signing.add(cmd)
+	return cmd
+}
+
+// addEvidence adds the flags that say what a check reads, and what losses the trustee agrees to.
+func (f *checkFlags) addEvidence(cmd *cobra.Command) {
+	a := &f.auditor
+	cmd.Flags().StringArrayVar(&a.Sources.Locations, "source", nil, "a copy of the log, a `directory` or URL (repeatable; mirrors that answer are added)")
 	cmd.Flags().BoolVar(&f.fromStart, "from-start", false, "replay from entry 0, and take no base on the trustees' word")
 	cmd.Flags().StringSliceVar(&f.revive, "revive", nil, "agree that the change at this `index` stands, though it is a forgery without the record's ruling (repeatable; @FILE has one index a line)")
 	cmd.Flags().BoolVar(&f.agreed.ReviveUntried, "revive-untried", false, "agree that all the changes stand which may be such forgeries, since they follow a lost entry or the replay without the ruling is given up")
@@ -97,40 +107,52 @@ The exit status is 4 for one that is wrong.`,
 	flagset.AddSkipMirror(cmd, &a.Sources.SkipMirrors)
 	f.receipts.Add(cmd)
 	f.earlier.Add(cmd)
-	f.signing.add(cmd)
-	return cmd
 }
 
 // read refuses every slip that it can without the record, since a replay can take minutes, and a wait days.
 func (f *checkFlags) read(cmd *cobra.Command, path string) (err error) {
-	a := &f.auditor
 	if f.ruling != "" && !f.wait {
 		return errors.New("--ruling goes with --wait: a record is always checked under its own ruling")
-	}
-	if f.agreed.Revive, err = input.ReadIndexes(f.revive); err != nil {
-		return fmt.Errorf("--revive: %w", err)
 	}
 	if !f.wait {
 		_, err = readRecovery(path)
 	} else if f.signing.key != "" {
 		_, err = keyfile.Read(f.signing.key)
 	}
-	if err = cmp.Or(err, f.earlier.Read(&a.Sources)); err != nil {
+	if err == nil {
+		err = f.readEvidence(cmd, progress.New(cmd.ErrOrStderr()))
+	}
+	if err != nil {
 		return err
 	}
-	trustFile, _ := cmd.Flags().GetString("trust")
-	if a.Chain, err = input.ReadTrust(trustFile); err != nil {
+	return f.learn(cmd.Context())
+}
+
+// readEvidence sets up the auditor, and asks nobody anything.
+func (f *checkFlags) readEvidence(cmd *cobra.Command, log *progress.Log) (err error) {
+	a := &f.auditor
+	if f.agreed.Revive, err = input.ReadIndexes(f.revive); err != nil {
+		return fmt.Errorf("--revive: %w", err)
+	}
+	if err := f.earlier.Read(&a.Sources); err != nil {
+		return err
+	}
+	if a.Chain, err = readTrustFlag(cmd); err != nil {
 		return err
 	}
 	if err := errors.Join(f.receipts.Read(a.Chain, &a.Sources), a.Sources.Check(), saved.CheckDir(a.Dir, a.Chain.ID()), refuseOperatorsDir(a.Dir)); err != nil {
 		return err
 	}
-	a.Client, a.Log, a.Purpose = cosign.NewClient(nil), progress.New(cmd.ErrOrStderr()), audit.ForTrustee
+	a.Client, a.Log, a.Purpose = cosign.NewClient(nil), log, audit.ForTrustee
 	if !f.fromStart {
 		a.Bases = new(coldstart.Finder)
 	}
-	a.Learn(cmd.Context())
-	return flagset.CheckSkipped(a.Chain, a.Sources.SkipMirrors)
+	return nil
+}
+
+func (f *checkFlags) learn(ctx context.Context) error {
+	f.auditor.Learn(ctx)
+	return flagset.CheckSkipped(f.auditor.Chain, f.auditor.Sources.SkipMirrors)
 }
 
 // refuseOperatorsDir keeps a check from believing the progress of whoever drafted the record.
@@ -171,7 +193,7 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) (err error) {
 	}
 	defer func() {
 		if err == nil {
-			f.vouchForHead(cmd, newest, d.Audit, review.Statement.(*trust.Record), kept)
+			f.vouchForHead(cmd.Context(), cmd, newest, d.Audit, review.Statement.(*trust.Record), kept)
 		}
 	}()
 	if !kept {
@@ -180,16 +202,25 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) (err error) {
 	check := newRecordCheck(review, d, fmt.Sprintf("Your own report is %s\n", filepath.Join(a.Dir, report.File)))
 	// Writes are stopped, so the signature waits for neither the report nor the progress.
 	var reporting errgroup.Group
-	reporting.Go(func() error { return cmp.Or(d.Audit.Findings.Write(a.Dir), report.Write(a.Dir, d.Audit.Findings)) })
+	reporting.Go(func() error { return f.writeReport(d) })
 	err = f.answer(cmd, path, review, check)
-	standby.Wait()
-	if unsaved := errors.Join(reporting.Wait(), d.Audit.SaveKeepingLost(a.Dir)); unsaved != nil {
-		a.Log.Printf("WARNING: the check stands, but its report or its progress could not be saved: %v", unsaved)
-	}
+	f.keepProgress(standby, d, reporting.Wait())
 	return err
 }
 
-// decide recomputes the record in path, and notes the outcome beside the ledger.
+func (f *checkFlags) writeReport(d *recheck.Decision) error {
+	return cmp.Or(d.Audit.Findings.Write(f.auditor.Dir), report.Write(f.auditor.Dir, d.Audit.Findings))
+}
+
+// keepProgress saves a check's replay, and warns if that or its report failed.
+func (f *checkFlags) keepProgress(standby *recheck.Standby, d *recheck.Decision, unreported error) {
+	standby.Wait()
+	if unsaved := errors.Join(unreported, d.Audit.SaveKeepingLost(f.auditor.Dir)); unsaved != nil {
+		f.auditor.Log.Printf("WARNING: the check stands, but its report or its progress could not be saved: %v", unsaved)
+	}
+}
+
+// decide recomputes the record in path.
 func (f *checkFlags) decide(cmd *cobra.Command, path string) (*ceremony.Review, *recheck.Decision, error) {
 	a := &f.auditor
 	record, err := readRecovery(path)
@@ -206,13 +237,19 @@ func (f *checkFlags) decide(cmd *cobra.Command, path string) (*ceremony.Review, 
 	if err != nil {
 		return nil, nil, asWrongRecord(err)
 	}
-	a.Draft = f.agreed // whatever the file of --ruling agrees to, since the drafter may have written that
-	d, err := recheck.Decide(cmd.Context(), a, record)
+	d, err := f.recompute(cmd.Context(), review)
 	if err == nil {
 		f.compareRuling(cmd.Context(), d, record)
 	}
+	return review, d, err
+}
+
+// recompute decides on a recovery's record that has passed recheck.Review, and notes the outcome beside the ledger.
+func (f *checkFlags) recompute(ctx context.Context, review *ceremony.Review) (*recheck.Decision, error) {
+	f.auditor.Draft = f.agreed // whatever a draft ruling agrees to, since the drafter may have written that
+	d, err := recheck.Decide(ctx, &f.auditor, review.Statement.(*trust.Record))
 	err = asWrongRecord(err)
-	return review, d, errors.Join(err, noteCheck(f.signing.ledgerPath(), review, d, err))
+	return d, errors.Join(err, noteCheck(f.signing.ledgerPath(), review, d, err))
 }
 
 // compareRuling holds the record against the file of --ruling, or else the ruling that was last tried in the directory in this incident.
@@ -281,6 +318,7 @@ func newRecordCheck(review *ceremony.Review, d *recheck.Decision, note string) *
 		Wrong:          d.Wrong(),
 		Epoch:          record.Epoch,
 		Digest:         ceremony.Digest(record),
+		Words:          ceremony.Words(ceremony.Digest(record)),
 		Quarantined:    f.Quarantined,
 		Base:           f.Base,
 		KeyChanges:     review.Changes,

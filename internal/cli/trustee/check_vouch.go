@@ -29,15 +29,15 @@ const (
 
 // vouchForHead vouches for the head of a record that the check r has found right, once any signature is
 // written. newest is the chain before it was cut for the check. A failure costs only a later check's time.
-func (f *checkFlags) vouchForHead(cmd *cobra.Command, newest *trust.Chain, r *audit.Result, record *trust.Record, dirIsKept bool) {
-	a, ctx := &f.auditor, cmd.Context()
+func (f *checkFlags) vouchForHead(ctx context.Context, cmd *cobra.Command, newest *trust.Chain, r *audit.Result, record *trust.Record, dirIsKept bool) {
+	a := &f.auditor
 	if newest.Epoch(record.Epoch-1) == nil { // It learned of that epoch only with the record.
 		newest = a.Chain
 	}
 	if newest.Current().Number > record.Epoch || f.signing.key == "" && !dirIsKept || !f.hasBases(ctx, newest, record) {
 		return
 	}
-	if err := f.signHead(cmd, newest, r, record); err != nil && ctx.Err() == nil {
+	if err := f.signHead(ctx, newest, r, record); err != nil && ctx.Err() == nil {
 		next := "A sitting in the new epoch makes up for it"
 		if dirIsKept && !errors.Is(err, sitting.ErrLeftOut) {
 			next = "Once the epoch is open, run " + publishCommand(cmd, a.Dir) + ", or sit"
@@ -60,8 +60,8 @@ func (f *checkFlags) hasBases(ctx context.Context, newest *trust.Chain, record *
 	return len(basekeep.Vouched(newest, vouches)) > 0
 }
 
-func (f *checkFlags) signHead(cmd *cobra.Command, newest *trust.Chain, r *audit.Result, record *trust.Record) error {
-	a, ctx := &f.auditor, cmd.Context()
+func (f *checkFlags) signHead(ctx context.Context, newest *trust.Chain, r *audit.Result, record *trust.Record) error {
+	a := &f.auditor
 	v, err := sitting.AtRecovery(ctx, a, r, record)
 	if v == nil {
 		return err
@@ -110,7 +110,11 @@ func (f *checkFlags) awaitOpening(ctx context.Context, record *trust.Record) err
 	if f.signing.yes {
 		patience = scriptWaits
 	}
-	a.Log.Printf("send the record back now. Once epoch %d opens, this sends the mirrors the base's pieces", record.Epoch)
+	if f.isPosted {
+		a.Log.Printf("leave this running: once epoch %d takes writes, it sends the mirrors the base's pieces", record.Epoch)
+	} else {
+		a.Log.Printf("send the record back now. Once epoch %d opens, this sends the mirrors the base's pieces", record.Epoch)
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	opened := make(chan struct{}, len(record.Config.Mirrors.Members))

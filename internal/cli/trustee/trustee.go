@@ -23,7 +23,7 @@ import (
 
 func trusteeGroup() *cobra.Command {
 	cmd := command.Group("trustee", "Read, check and sign the trustees' statements",
-		trusteeShowCommand(), trusteeCheckCommand(), trusteeSignCommand(), trusteeMergeCommand(), trusteeFenceCommand(), trusteeVouchCommand())
+		trusteeAttendCommand(), trusteeShowCommand(), trusteeCheckCommand(), trusteeSignCommand(), trusteeMergeCommand(), trusteeFenceCommand(), trusteeVouchCommand())
 	for _, sub := range cmd.Commands() {
 		sub.Flags().String("trust", "", "the registry's trust `file` (a founding record needs none)")
 	}
@@ -51,7 +51,7 @@ func reviewStatement(cmd *cobra.Command, paths ...string) (*ceremony.Review, err
 func printReview(cmd *cobra.Command, r *ceremony.Review, file, text string) error {
 	signers := r.Signers()
 	return output.Print(cmd, map[string]any{
-		"file": file, "digest": ceremony.Digest(r.Statement), "description": r.String(),
+		"file": file, "digest": ceremony.Digest(r.Statement), "words": ceremony.Words(ceremony.Digest(r.Statement)), "description": r.String(),
 		"signers": signers, "needed": r.Config.TrusteeQuorum, "approved": len(signers) >= r.Config.TrusteeQuorum,
 	}, func(w io.Writer) { fmt.Fprint(w, text) })
 }
@@ -78,7 +78,7 @@ func trusteeShowCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printReview(cmd, r, args[0], r.String())
+			return printReview(cmd, r, args[0], describeProposal(cmd, r)+r.String())
 		},
 	}
 }
@@ -97,10 +97,12 @@ func (f *signingFlags) ledgerPath() string {
 	return cmp.Or(f.ledger, ceremony.LedgerOf(f.key))
 }
 
+const ledgerHelp = "the `file` that lists the records this key has signed (default: beside the key)"
+
 func (f *signingFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.key, "key", "", "the trustee's key `file`")
 	cmd.Flags().StringVar(&f.out, "out", "", "write the signed copy to this `file` (default: in place)")
-	cmd.Flags().StringVar(&f.ledger, "ledger", "", "the `file` that lists the records this key has signed (default: beside the key)")
+	cmd.Flags().StringVar(&f.ledger, "ledger", "", ledgerHelp)
 	// --yes is off so that a person reads what is signed. It is for scripts and drills.
 	cmd.Flags().BoolVar(&f.yes, "yes", false, "sign without asking")
 	// --member-keys saves the trustees a second round of signing. It is off because the order is a decision
@@ -130,30 +132,40 @@ func (f *signingFlags) sign(cmd *cobra.Command, r *ceremony.Review, path, descri
 	if err != nil {
 		return "", err
 	}
-	ledger := f.ledgerPath()
-	err = r.Sign(key, ledger, func() error {
-		fmt.Fprint(cmd.ErrOrStderr(), description)
-		if !f.yes {
-			if err := input.AskToSign(cmd, word); err != nil {
-				return err
-			}
+	err = f.signWith(cmd.ErrOrStderr(), key, r, func() error {
+		if fmt.Fprint(cmd.ErrOrStderr(), description); f.yes {
+			return nil
 		}
-		return keepEnding(cmd, r, ledger)
+		return input.AskToSign(cmd, word)
 	})
-	if err == nil && f.memberKeys {
-		err = r.SignOrder(key)
-	}
-	if errors.Is(err, ceremony.ErrNotNextTrustee) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "Only the record is signed: %v.\n", err)
-	} else if err != nil {
+	if err != nil {
 		return "", err
 	}
 	return writeReview(r, cmp.Or(f.out, path))
 }
 
+// signWith signs a statement, and any order that is asked for, once the ledger and confirm agree.
+func (f *signingFlags) signWith(w io.Writer, key *sig.PrivateKey, r *ceremony.Review, confirm func() error) error {
+	ledger := f.ledgerPath()
+	err := r.Sign(key, ledger, func() error {
+		if err := confirm(); err != nil {
+			return err
+		}
+		return keepEnding(w, r, ledger)
+	})
+	if err == nil && f.memberKeys {
+		err = r.SignOrder(key)
+	}
+	if errors.Is(err, ceremony.ErrNotNextTrustee) {
+		fmt.Fprintf(w, "Only the record is signed: %v.\n", err)
+		return nil
+	}
+	return err
+}
+
 // keepEnding saves, beside the ledger, the entries of an upkeep's head that the mirrors may lack.
 // The drafter may be the only other one who has them.
-func keepEnding(cmd *cobra.Command, r *ceremony.Review, ledger string) error {
+func keepEnding(w io.Writer, r *ceremony.Review, ledger string) error {
 	if r.Ending == nil || len(r.Ending.Entries) == 0 {
 		return nil
 	}
@@ -161,7 +173,7 @@ func keepEnding(cmd *cobra.Command, r *ceremony.Review, ledger string) error {
 	if err := durable.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "The head's last %d entries are kept in %s. If the upkeep does not finish, a recovery may need that as a --source.\n", len(r.Ending.Entries), dir)
+	fmt.Fprintf(w, "The head's last %d entries are kept in %s. If the upkeep does not finish, a recovery may need that as a --source.\n", len(r.Ending.Entries), dir)
 	return tail.New(r.Ending.First, r.Ending.Entries).Write(dir)
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
@@ -47,6 +49,21 @@ func (a *Auditor) SavedHead(ctx context.Context) (*settle.Standing, error) {
 	}
 	s.Basis = findings.Live
 	return s, nil
+}
+
+// LaterSaved returns the head of a later fully cosigned checkpoint than the sources show, or nil. Mirrors are sent a round's
+// whole note only later, and an intruder need never send it, so it is put together from the cosigners' own signatures.
+func (a *Auditor) LaterSaved(ctx context.Context, s *settle.Standing, after uint64) *settle.Standing {
+	note := cosigners.LastRetained(ctx, a.Client, a.Chain, after+1, checkpoint.MaxSize)
+	if note == nil {
+		return nil
+	}
+	later, err := a.Search().Pin(ctx, s.Heard, &trust.Record{Head: note.Tree})
+	if err != nil {
+		return nil
+	}
+	later.Basis = findings.Live
+	return later
 }
 
 // CatchUpTo is CatchUp, given the SavedHead.

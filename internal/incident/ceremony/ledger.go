@@ -15,14 +15,20 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
+// MaySign says why a key must not sign the statement, if it must not.
+func (r *Review) MaySign(key sig.PublicKey, ledger string) error {
+	if signers.Trustees(r.Config, key) == 0 {
+		return fmt.Errorf("key %s is not that of a trustee who decides on this statement", key)
+	}
+	_, err := r.ledgerWith(ledger)
+	return err
+}
+
 // Sign adds key's signature, once confirm agrees. The ledger is the file in
 // which this trustee's earlier records are noted.
 func (r *Review) Sign(key *sig.PrivateKey, ledger string, confirm func() error) error {
-	if signers.Trustees(r.Config, key.Public()) == 0 {
-		return fmt.Errorf("key %s is not that of a trustee who decides on this statement", key.Public())
-	}
 	// Nobody is asked to confirm what the ledger forbids.
-	if _, err := r.ledgerWith(ledger); err != nil {
+	if err := r.MaySign(key.Public(), ledger); err != nil {
 		return err
 	}
 	if err := confirm(); err != nil {

@@ -91,8 +91,8 @@ func Decide(ctx context.Context, a *audit.Auditor, record *trust.Record) (*Decis
 }
 
 // CompareRuling adds a warning unless the record's ruling is what the draft that the trustees agreed on comes to, at its head.
-// which says in words what draft that is.
-func (d *Decision) CompareRuling(ctx context.Context, a *audit.Auditor, record *trust.Record, which string, read func() (ruling.Draft, error)) {
+// which says in words what draft that is. It reports whether the two are the same.
+func (d *Decision) CompareRuling(ctx context.Context, a *audit.Auditor, record *trust.Record, which string, read func() (ruling.Draft, error)) (isSame bool) {
 	var want rules.Ruling
 	agreed, err := read()
 	if err == nil {
@@ -102,5 +102,8 @@ func (d *Decision) CompareRuling(ctx context.Context, a *audit.Auditor, record *
 		d.Faults.Warnings = append(d.Faults.Warnings, fmt.Sprintf("its ruling cannot be compared with the one that %s, so read it again: %v", which, err))
 	} else if new(ruling.DraftOf(want)).Digest() != new(ruling.DraftOf(record.Ruling)).Digest() {
 		d.Faults.Warnings = append(d.Faults.Warnings, "its ruling is not the one that "+which+", so read it again")
+	} else {
+		isSame = true
 	}
+	return isSame
 }

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 // A thief who keeps writing changes the effect with every turn, so each telling doubles the pause before the next.
@@ -17,6 +18,8 @@ type preview struct {
 	// ruling and told are of the last telling.
 	ruling entry.Hash
 	told   string
+	// findings are what was last worked out.
+	findings *findings.Findings
 	// size is that of the last head whose effect was worked out.
 	size  uint64
 	pause time.Duration
@@ -63,8 +66,16 @@ func (s *Standby) tellEffect(waiting context.Context, r *audit.Result) {
 		return
 	}
 	head, size := s.head, r.Findings.Head.Size
-	effect, done := s.preview.workOut(waiting, func() string { return s.Describe(r.Account(waiting, head)) })
-	if done && s.preview.isNews(s.Auditor.Draft.Digest(), size, effect) {
+	var account *findings.Findings
+	effect, done := s.preview.workOut(waiting, func() string {
+		account = r.Account(waiting, head)
+		return s.Describe(account)
+	})
+	if !done {
+		return
+	}
+	s.preview.findings = account
+	if s.preview.isNews(s.Auditor.Draft.Digest(), size, effect) && s.Listen == nil {
 		s.Auditor.Log.Printf("a recovery of the first %d entries would do this, and later entries can add to it:\n%s", size, effect)
 	}
 }

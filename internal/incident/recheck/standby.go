@@ -5,11 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/audit"
@@ -42,6 +46,8 @@ type Standby struct {
 	// Describe, if set, puts into words what a recovery would do. The trustee is told that before "ready", and again if it changes.
 	// So it must leave out what changes with honest writes. It may still be running when Follow returns.
 	Describe func(*findings.Findings) string
+	// Listen, if set, is told after each turn what the trustee would be, and the log is not. It needs Describe.
+	Listen func(Readiness)
 
 	preview preview
 	saving  errgroup.Group
@@ -57,11 +63,32 @@ type Standby struct {
 	closeHead func()
 }
 
+// A Readiness is where a Standby stands after a turn. It is the zero value unless the fence could be signed.
+type Readiness struct {
+	// Ruling is the digest of the draft, and Checkpoint the newest fully cosigned one that was checked under it, or nil.
+	Ruling     entry.Hash
+	Checkpoint *checkpoint.Signed
+	// Findings are those that were last described, and Effect is their description.
+	Findings *findings.Findings
+	Effect   string
+}
+
+func (s *Standby) readiness() Readiness {
+	ruling := s.Auditor.Draft.Digest()
+	if !s.isReady || s.closing != nil || s.trouble != "" || s.preview.ruling != ruling {
+		return Readiness{}
+	}
+	return Readiness{Ruling: ruling, Checkpoint: s.Auditor.From.Head.SavedNote, Findings: s.preview.findings, Effect: s.preview.told}
+}
+
 // Follow audits the registry and follows it, until ctx or waiting ends. The end of waiting lets a replay finish, since Decide would only repeat it.
 // It fails only for want of memory, which no later turn would have either.
 func (s *Standby) Follow(ctx, waiting context.Context) error {
 	s.saving.SetLimit(1)
 	defer s.holdHead(nil, nil)
+	if s.isReady { // An earlier call has stopped, and the log has grown since.
+		s.closing = new(closingIn)
+	}
 	var draft ruling.Draft
 	for again := waiting.Err() == nil; again; again = s.pause(waiting, draft) {
 		var unread error
@@ -91,6 +118,9 @@ func (s *Standby) Follow(ctx, waiting context.Context) error {
 
 // pause waits until the next turn is due, or the draft is another than the last turn's. It reports whether waiting goes on.
 func (s *Standby) pause(waiting context.Context, last ruling.Draft) bool {
+	if s.Listen != nil && waiting.Err() == nil {
+		s.Listen(s.readiness())
+	}
 	if s.closing != nil && s.trouble == "" {
 		return waiting.Err() == nil
 	}
@@ -126,6 +156,9 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 		meanwhile.Go(func() { ahead.StockUpToRuling(ctx, settling, s.head) })
 	}
 	head, err := a.SavedHead(ctx)
+	if err == nil && isNews && !stocksUp && isBehindCosigners(head) { // The trustee is about to be shown the effect, and the last round may be the theft.
+		head = cmp.Or(a.LaterSaved(ctx, head, head.Head.Tree.Size()), head)
+	}
 	stopSettling()
 	if settled(); err != nil {
 		cancel()
@@ -165,6 +198,10 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	return nil
 }
 
+func isBehindCosigners(head *settle.Standing) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(head.Heard.Last)), func(last checkpoint.Tree) bool { return last.Size > head.Head.Tree.Size() })
+}
+
 func (s *Standby) awaitsRuling() bool { return s.AwaitsRuling != nil && s.AwaitsRuling() }
 
 // stockUp fetches what a ruling is likely to need, until that comes or waiting ends. It reports whether neither has happened.
@@ -189,7 +226,9 @@ func (s *Standby) sayIfReady(waiting context.Context, r *audit.Result, took time
 		return
 	}
 	if s.closing == nil {
-		if !s.head.Heard.Fenced && s.preview.isDue(r.Findings.Head.Size) { // After the fence, the record will soon say.
+		// A listener shows the effect only once, so no pause spares it anything.
+		undoesMore := s.Listen != nil && s.preview.findings != nil && s.preview.findings.QuarantineRoot != r.Findings.QuarantineRoot
+		if !s.head.Heard.Fenced && (undoesMore || s.preview.isDue(r.Findings.Head.Size)) { // After the fence, the record will soon say.
 			s.tellEffect(waiting, r)
 		}
 		return
@@ -200,7 +239,10 @@ func (s *Standby) sayIfReady(waiting context.Context, r *audit.Result, took time
 		return
 	}
 	s.tellEffect(waiting, r)
-	if s.closing = nil; !s.Auditor.Draft.Digest().IsZero() {
+	if s.closing = nil; s.Listen != nil {
+		return
+	}
+	if !s.Auditor.Draft.Digest().IsZero() {
 		under = ", under the ruling"
 	}
 	log.Printf("ready: %d entries%s; waiting for the record", r.Findings.Head.Size, under)

@@ -1,0 +1,191 @@
+package trustee
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/cli/command"
+	"meridian.example/cadastre/internal/cli/console"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/crypto/keyfile"
+	"meridian.example/cadastre/internal/incident/attendance"
+	"meridian.example/cadastre/internal/incident/publishing"
+	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/sitting"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+const (
+	// openingWaits is how long an epoch may take to open once its record is at the witnesses.
+	openingWaits = 10 * time.Minute
+	// resumesWithin tells a run that was killed from one that comes for the next incident, if the epoch has opened meanwhile.
+	resumesWithin = time.Hour
+)
+
+// attendFlags are those of a trustee's whole part in a recovery or an upkeep.
+type attendFlags struct {
+	checkFlags
+	offline string
+}
+
+func trusteeAttendCommand() *cobra.Command {
+	var f attendFlags
+	cmd := &cobra.Command{
+		Use:   "attend --trust FILE --key FILE --dir DIR",
+		Short: "Do a trustee's whole part in a recovery or an upkeep",
+		Args:  cobra.NoArgs,
+		Long: `Start this as soon as you are called, and leave it running. It fetches the log, takes the commander's
+proposal from the mirrors' mailbox, and works out on this machine what it would do. It asks twice: before the
+fence, which stops all writes, and before the record. Each time, first compare the words that it shows with
+those that the commander reads aloud. It exits once the next epoch is open, and adds that to the trust file.
+
+After a kill, run the same command again. Without the mailbox, put the commander's "fence" and then "record"
+in DIR, and send back what appears in DIR/signed.
+
+With --offline it leaves in DIR/to-sign what to carry to "cadastre trustee sign". Put the signed copies in DIR/signed.`,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	cmd.Flags().StringVar(&f.signing.key, "key", "", "the trustee's key `file`")
+	cmd.Flags().StringVar(&f.offline, "offline", "", "in place of --key: your `name` in the trust file, if your key is on another machine")
+	cmd.Flags().StringVar(&f.auditor.Dir, "dir", "", "a `directory` of your own, which may be empty, or that of your sittings")
+	cmd.Flags().StringVar(&f.signing.ledger, "ledger", "", ledgerHelp)
+	f.addEvidence(cmd)
+	command.Require(cmd, "dir")
+	return cmd
+}
+
+func (f *attendFlags) run(cmd *cobra.Command) (err error) {
+	a := &f.auditor
+	s := &session{console: console.New(cmd.InOrStdin(), cmd.ErrOrStderr()), desk: attendance.Desk(a.Dir), signing: f.signing}
+	switch {
+	case a.Dir == "":
+		return errors.New("--dir needs a directory of your own")
+	case (f.signing.key == "") == (f.offline == ""):
+		return errors.New("give either --key, or --offline with your name if the key is on another machine")
+	case f.signing.key != "":
+		if s.key, err = keyfile.Read(f.signing.key); err != nil {
+			return err
+		}
+	}
+	if err := f.readEvidence(cmd, progress.Watched(s.console, s.showProgress)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(cmd.Context())
+	defer cancel()
+	if err := f.learn(ctx); err != nil {
+		return err
+	}
+	lock, err := recovery.ClaimDir(a)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	updateTrustFile(cmd, s.console, a.Chain)
+	if s.notes, err = s.desk.Notes(); err != nil {
+		s.warn("what you were shown before is forgotten, since %v", err)
+	}
+	if n := s.notes; n.Epoch+1 == a.Chain.Current().Number && n.Epoch > 0 && !n.Finished && !a.Closed && time.Since(n.Time) < resumesWithin {
+		a.Chain = a.Chain.UpTo(n.Epoch)
+	} else if n.Epoch != a.Chain.Current().Number {
+		s.notes = attendance.Notes{}
+	}
+	s.chain, s.client = a.Chain, a.Client
+	if s.me, err = f.whoAmI(s.chain.Current(), s.key); err != nil {
+		return err
+	}
+	s.say("Attending as %s, in epoch %d of %s. Leave this running: it asks before it signs anything.", s.me.Name, s.chain.Current().Number, s.chain.Name())
+	go tellOfLastSitting(ctx, s.console, publishing.Mirrors{Chain: s.chain, Skip: a.Sources.SkipMirrors})
+
+	f.isPosted = true
+	s.checker = newChecker(cmd, &f.checkFlags)
+	next, err := s.run(ctx)
+	if err != nil {
+		return err
+	}
+	return s.finish(cmd, next)
+}
+
+func (f *attendFlags) whoAmI(e *trust.Epoch, key *sig.PrivateKey) (trust.Trustee, error) {
+	var names []string
+	for _, t := range e.Config.Trustees {
+		if key == nil && t.Name == f.offline || key != nil && t.Key == key.Public() {
+			return t, nil
+		}
+		names = append(names, t.Name)
+	}
+	who := fmt.Sprintf("%q", f.offline)
+	if key != nil {
+		who = "the key in " + f.signing.key
+	}
+	return trust.Trustee{}, fmt.Errorf("%s is none of the trustees of epoch %d, who are %s", who, e.Number, strings.Join(names, ", "))
+}
+
+// updateTrustFile adds the epochs that the file lacks. A failure costs nothing now, since they are learnt again.
+func updateTrustFile(cmd *cobra.Command, w io.Writer, chain *trust.Chain) {
+	path, _ := cmd.Flags().GetString("trust")
+	had, err := readTrustFlag(cmd)
+	if err == nil && had.Current().Number >= chain.Current().Number {
+		return
+	}
+	if err == nil {
+		had, err = had.Extend(chain.Records(had.Current().Number)...)
+	}
+	if err == nil {
+		err = outfile.Rewrite(path, had.Marshal(), 0o644)
+	}
+	if err != nil {
+		fmt.Fprintf(w, "WARNING: the trust file could not be brought up to epoch %d: %v\n", chain.Current().Number, err)
+		return
+	}
+	fmt.Fprintf(w, "Brought %s up to epoch %d.\n", path, chain.Current().Number)
+}
+
+func tellOfLastSitting(ctx context.Context, w io.Writer, mirrors publishing.Mirrors) {
+	vouches, err := mirrors.Vouches(ctx)
+	switch age := ageOfLastSitting(ctx, mirrors.Chain, sitting.Known(mirrors.Chain, vouches)); {
+	case ctx.Err() != nil:
+	case age != nil:
+		fmt.Fprintln(w, age)
+	case err == nil: // Otherwise the check says that the mirrors do not answer.
+		fmt.Fprintln(w, noBase)
+	}
+}
+
+// finish ends a session, given a chain that has the record which closed its epoch.
+func (s *session) finish(cmd *cobra.Command, next *trust.Chain) error {
+	closed := s.chain.Current()
+	record := next.Epoch(closed.Number + 1).Record
+	var signers []string
+	for _, t := range closed.Config.Signers(record) {
+		signers = append(signers, t.Name)
+	}
+	isMine := s.signedRecord != nil && s.signedRecord.Digest() == record.Digest() || slices.Contains(signers, s.me.Name)
+	if s.signedRecord != nil && !isMine {
+		s.warn("epoch %d has ANOTHER RECORD than the one that you signed: tell the commander and the other trustees", record.Epoch)
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), openingWaits)
+	defer cancel()
+	isOpen := attendance.AwaitOpening(ctx, s.client, next)
+	if cmd.Context().Err() != nil {
+		return errInterrupted
+	}
+	updateTrustFile(cmd, s.console, next)
+	s.notes.Finished = true
+	if s.saveNotes(); !isOpen {
+		return command.Unfinished(fmt.Sprintf("the record has its quorum, but epoch %d has not opened: ask the commander, and attend again if another recovery is needed", record.Epoch))
+	}
+	result := map[string]any{"epoch": record.Epoch, "kind": record.Kind, "signers": signers, "signed": isMine}
+	return output.Print(cmd, result, func(w io.Writer) {
+		fmt.Fprintf(w, "Epoch %d is open. Its %s record was signed by %s. Your part is done.\n", record.Epoch, record.Kind, strings.Join(signers, ", "))
+	})
+}

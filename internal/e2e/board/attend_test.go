@@ -1,0 +1,219 @@
+package board
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/board"
+	"meridian.example/cadastre/internal/node/mailbox"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+const (
+	fenceQuestion  = `Sign the fence\? Type yes or no:\n`
+	recordQuestion = `Sign the record\? Type yes or no:\n`
+	whichQuestion  = `Type the words that the commander reads to you:\n`
+)
+
+func (p party) attend(more ...string) *program {
+	return p.start(append([]string{"trustee", "attend", "--trust", "trust", "--key", "mine.key", "--dir", "mine"}, more...)...)
+}
+
+// asks reads on to a question, and returns all that came before it. It fails unless that shows these words.
+func (r *program) asks(question, words string) string {
+	r.t.Helper()
+	screen := r.await(question)
+	if shown := regexp.MustCompile(`\nWords:  (.*)\n`).FindStringSubmatch(screen); shown == nil || shown[1] != words {
+		r.t.Fatalf("the commander reads %q, and the trustee is shown:\n%s", words, screen)
+	}
+	return screen
+}
+
+// signs is asks, and then says yes.
+func (r *program) signs(question, words string) string {
+	r.t.Helper()
+	screen := r.asks(question, words)
+	r.say("yes")
+	r.await(`Signed the (?:fence|record)\.`)
+	return screen
+}
+
+// names answers the question for the words.
+func (r *program) names(words string) {
+	r.t.Helper()
+	r.say(words)
+	r.await("Going on with that draft")
+}
+
+func (r *program) kill() {
+	_ = r.cmd.Process.Kill()
+	<-r.ended
+}
+
+// hand copies a file from one machine to another.
+func (p party) hand(name string, to party, as string) {
+	p.Check(os.WriteFile(to.path(as), site.Must(os.ReadFile(p.path(name))), 0o600))
+}
+
+func (p party) chain() *trust.Chain {
+	return site.Must(trust.Parse(site.Must(os.ReadFile(p.path("trust")))))
+}
+
+// A theft is a registry in which ALICE's key has been stolen, and has sold a block to SHELL.
+type theft struct {
+	scene
+	// sell has the thief sell another.
+	sell   func(block string) (index uint64)
+	ruling string
+}
+
+func (s scene) theft(before func()) theft {
+	c := s.Client()
+	site.Must(c.Do(s.Context(), &entry.AddNumbers{Range: site.Block("100.64.0.0/10")}, site.Keys{s.Registrar()}))
+	alice, key := s.Enrol(c, "ALICE")
+	shell, shellKey := s.Enrol(c, "SHELL")
+	s.Allocate(c, alice, key, "100.64.0.0/16")
+	before()
+	sell := func(block string) uint64 {
+		return site.Must(c.Do(s.Context(), &entry.Transfer{From: alice, To: shell, Range: site.Block(block)}, site.Keys{key, shellKey, s.Registrar()})).Index
+	}
+	sale := sell("100.64.1.0/24")
+	s.Enrol(c, "LATER") // by which the mirrors have the whole note of the sale
+	return theft{s, sell, s.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}]}`, key.Public(), sale))}
+}
+
+func TestTrusteesAttendARecoveryThroughKillsAndComingLate(t *testing.T) {
+	s := newScene(t)
+	parties, commander := []party{s.trustee(0), s.trustee(1), s.trustee(2), s.trustee(3)}, s.operator()
+	robbed := s.theft(func() {
+		for _, p := range parties[:3] {
+			p.run(0, "trustee", "vouch", "--trust", "trust", "--key", "mine.key", "--dir", "mine", "--yes")
+		}
+	})
+	a, b := parties[0].attend(), parties[1].attend()
+	a.await("The last sitting vouched for the log up to entry")
+	recovering := commander.start(recoverArgs("--wait", "--ruling", robbed.ruling, "--reason", "a stolen key", "--member-key", "ALICE="+sig.GenerateKey().Public().String())...)
+	words := recovering.words()
+	s.Expect(a.await("Waiting for a quorum"), "!Sign the")
+	c := parties[2].attend()
+	screen := a.signs(fenceQuestion, words)
+	s.Expect(screen, `Victims \(1\):\n  "ALICE": 1 change undone; gets back 256 IPv4`, `\+ Log key`, `Member's key: .* for "ALICE"`, "cannot be lifted", "![0-9a-f]{64}")
+
+	a.kill()
+	a = parties[0].attend()
+	s.Expect(a.await("Waiting for the record"), "!Sign the")
+	b.signs(fenceQuestion, words)
+	c.asks(fenceQuestion, words)
+	c.kill()
+	c = parties[2].attend()
+	c.signs(fenceQuestion, words)
+
+	words = recovering.words()
+	screen = a.signs(recordQuestion, words)
+	s.Expect(screen, "Nothing has changed since you signed the fence", "RECOMPUTED on this machine from entry", "were read from .* and not again", "!Victims", "![0-9a-f]{64}")
+	a.kill()
+	ledger := site.Must(os.ReadFile(parties[0].path("mine.key.ledger")))
+	a = parties[0].attend()
+	a.await("You have signed the record")
+
+	late := parties[3].attend()
+	screen = late.signs(recordQuestion, words)
+	s.Expect(screen, "all of this is new to you", `Victims \(1\)`, `\+ Log key`, `Member's key: .* for "ALICE"`, "!Sign the fence")
+	for !commander.status().Trustees[3].Signed {
+	}
+	late.kill()
+	b.signs(recordQuestion, words)
+	s.Expect(recovering.exits(0), "change submit")
+	late = parties[3].attend()
+	for i, r := range []*program{a, b, c, late} {
+		s.Expect(r.exits(0), "Epoch 2 is open", "!ANOTHER|passed over")
+		if parties[i].chain().Current().Number != 2 {
+			t.Errorf("trustee %d's trust file is not up to date", i)
+		}
+	}
+	s.Expect(a.text(), "!Sign the")
+	if !slices.Equal(ledger, site.Must(os.ReadFile(parties[0].path("mine.key.ledger")))) {
+		t.Error("a restart changed the ledger")
+	}
+	if _, err := os.Stat(parties[2].path("mine.key.ledger")); err == nil {
+		t.Error("a trustee who never answered has signed the record")
+	}
+	commander.run(0, "verify", "--trust", "trust", "audit/certificate")
+	head := parties[0].chain().Current().Record.Head.Size
+	s.Expect(parties[0].run(0, "bases", "--trust", "trust"), fmt.Sprintf("Base at entry %d, .*VOUCHED.*; at ", head))
+
+	// The next incident finds nothing of this one in its way.
+	s.Expect(parties[1].attend().await("Nothing is proposed yet"), "in epoch 2", "!passed over|signed the")
+}
+
+func TestAStolenOperatorsKeyGetsNoSignatureAndAThiefsLastSaleIsShown(t *testing.T) {
+	s := newScene(t).theft(func() {})
+	commander, thief := s.trustee(4), s.operator()
+	parties := []party{s.trustee(0), s.trustee(1), s.trustee(2)}
+	first := thief.start(recoverArgs("--wait", "--fence-anyway", "--reason", "first")...)
+	a := parties[0].attend()
+	s.Expect(a.asks(fenceQuestion, first.words()), "asks for the fence at once")
+	first.kill()
+	thief.run(3, recoverArgs("--fence-anyway", "--reason", "second")...)
+	s.Expect(a.await(whichQuestion), "WITHDRAWN", "ANOTHER DRAFT", "!Words:")
+	a.say("yes") // which was meant for the first
+	s.Expect(a.await(whichQuestion), "Nothing was signed")
+
+	refuser := parties[1].attend()
+	refuser.await(fenceQuestion)
+	refuser.say("no")
+	refuser.await("Waiting for another draft")
+	for parties[1].status().Trustees[1].State != board.Declined {
+	}
+
+	recovering := commander.start(recoverArgs("--wait", "--ruling", s.ruling)...)
+	words := recovering.words()
+	c := parties[2].attend()
+	s.Expect(c.await(whichQuestion), "MORE THAN ONE")
+	c.names(words)
+	a.names(words)
+	all := []*program{a, refuser, c}
+	for _, r := range all {
+		s.Expect(r.asks(fenceQuestion, words), "gets back 256 IPv4")
+	}
+	s.sell("100.64.2.0/24")
+	for _, r := range all {
+		r.say("yes")
+	}
+	words = recovering.words()
+	for _, r := range all {
+		screen := r.asks(recordQuestion, words)
+		s.Expect(screen, `CHANGED since .*\n  It undoes other changes`, `- .*"ALICE".*gets back 256 IPv4`, `\+ .*"ALICE".*gets back 512 IPv4`, "!RULING is another")
+	}
+
+	// The thief follows the true fence with a false record, which disturbs no question, and which a latecomer is talked into checking.
+	forged := site.Must(trust.ParseRecord(site.Must(os.ReadFile(commander.path("audit/record")))))
+	forged.StateRoot[0] ^= 1
+	call := board.Call{Proposal: site.Must(board.ProposalIn(site.Must(trust.ParseFence(site.Must(os.ReadFile(thief.path("audit/fence"))))))), Fence: forged.Fence, Record: forged}
+	drafter := sig.GenerateKey()
+	call.Proposal.Drafter = drafter.Public()
+	box := site.Must(mailbox.Open(s.Founding, mailbox.Commander, site.Must(sig.ReadKeyFile(s.Keys.Operator))))
+	defer box.Close()
+	s.Check(box.Post(s.Context(), call.Marshal(drafter)))
+	late := s.trustee(3).attend()
+	late.await(whichQuestion)
+	late.names(call.Words())
+	late.await("(?s)is WRONG.*the log gives the state root")
+	for !slices.ContainsFunc(commander.status().Proposals, func(p board.Status) bool { return p.Trustees[3].State == board.Wrong }) {
+	}
+	for _, r := range all {
+		r.say("yes")
+	}
+	recovering.exits(0)
+	late.exits(0)
+	for i, r := range all {
+		r.exits(0)
+		s.Expect(string(site.Must(os.ReadFile(parties[i].path("mine/signed/fence")))), "!first|second")
+	}
+}

@@ -1,0 +1,68 @@
+package attendance
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/trust"
+)
+
+// Each look asks every cosigner, so looks are rare until the end is near.
+const slowLook, quickLook = 15 * time.Second, 500 * time.Millisecond
+
+// An End finds out that an epoch has a successor. It needs no mailbox, and a record cannot be forged.
+type End struct {
+	// Next gives, once, a chain that is longer.
+	Next <-chan *trust.Chain
+	// Hurry says that it may come at any moment.
+	Hurry func()
+}
+
+// WatchForEnd asks the cosigners until ctx ends.
+func WatchForEnd(ctx context.Context, client *cosign.Client, chain *trust.Chain) *End {
+	next, hurried := make(chan *trust.Chain, 1), make(chan struct{})
+	go func() {
+		for pause, hurry := slowLook, hurried; ; {
+			// Its error is that the chain may not be the newest, as at any time after a fence.
+			if longer, _ := cosigners.Learn(ctx, client, chain); longer != nil && longer.Current().Number > chain.Current().Number {
+				next <- longer
+				return
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-hurry:
+				pause, hurry = quickLook, nil
+			case <-time.After(pause):
+			}
+		}
+	}()
+	return &End{Next: next, Hurry: sync.OnceFunc(func() { close(hurried) })}
+}
+
+// AwaitOpening reports whether a quorum of witnesses comes to hold a checkpoint of the chain's newest epoch, before ctx ends.
+// The mirrors show none until the replicas serve, which is no trustee's affair.
+func AwaitOpening(ctx context.Context, client *cosign.Client, chain *trust.Chain) bool {
+	e := chain.Current()
+	for again := true; again; again = sleep.For(ctx, quickLook) {
+		asking, cancel := context.WithTimeout(ctx, slowLook)
+		poll, holders := cosigners.Statuses(asking, client, chain, e.Config.Witnesses.Members), map[string]bool{}
+		isOpen := func() bool {
+			for name, status := range poll.Replies {
+				if last, err := status.Last(e); err == nil && last != e.Record.Head || status.Epoch > e.Number {
+					holders[name] = true
+				}
+			}
+			return cosigners.Quorum(e, holders)
+		}
+		poll.Wait(isOpen, 0)
+		if cancel(); isOpen() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,91 @@
+package attendance
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/internal/incident/board"
+	"meridian.example/cadastre/internal/node/mailbox"
+)
+
+// progressEvery is how often a reply is posted for its progress or its checkpoint alone. Every colleague downloads each.
+const progressEvery = 5 * time.Second
+
+// Mail is a trustee's use of the mailbox. It keeps the newest reply on the board, and no mirror can make its caller wait.
+type Mail struct {
+	// Views is nil until Open. Failures gives those of posts, if its reader keeps up.
+	Views    <-chan mailbox.View
+	Failures chan error
+
+	mu    sync.Mutex
+	body  []byte
+	gist  []byte // the reply without what changes all the time
+	isNew chan struct{}
+}
+
+// NewMail returns one that is not open. An offline key's pass may come at any time.
+func NewMail() *Mail { return &Mail{Failures: make(chan error, 1), isNew: make(chan struct{}, 1)} }
+
+// Open reads and posts until ctx ends.
+func (m *Mail) Open(ctx context.Context, box *mailbox.Box) {
+	m.Views = box.Watch(ctx)
+	go func() {
+		defer box.Close()
+		m.keepPosting(ctx, box.Post)
+	}()
+}
+
+// IsOpen reports whether Open was called.
+func (m *Mail) IsOpen() bool { return m.Views != nil }
+
+// Set replaces the reply. A new state or signature is posted at once.
+func (m *Mail) Set(r board.Reply) {
+	body := r.Marshal()
+	r.Done, r.Total, r.SecondsLeft, r.Checkpoint = 0, 0, 0, nil
+	gist := r.Marshal()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !bytes.Equal(gist, m.gist) {
+		select {
+		case m.isNew <- struct{}{}:
+		default:
+		}
+	}
+	m.body, m.gist = body, gist
+}
+
+// keepPosting never has two posts under way, so that replies keep their order.
+func (m *Mail) keepPosting(ctx context.Context, post func(context.Context, []byte) error) {
+	var posted []byte
+	var due time.Time
+	stop := func() {}
+	defer func() { stop() }()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.isNew:
+		case <-time.After(progressEvery):
+		}
+		m.mu.Lock()
+		body := m.body
+		m.mu.Unlock()
+		if body == nil || bytes.Equal(body, posted) && time.Now().Before(due) {
+			continue
+		}
+		stop()
+		posting, cancel := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		running.Go(func() {
+			if err := post(posting, body); err != nil && posting.Err() == nil {
+				select {
+				case m.Failures <- err:
+				default:
+				}
+			}
+		})
+		posted, due, stop = body, time.Now().Add(board.RepostEvery), func() { cancel(); running.Wait() }
+	}
+}

@@ -1,0 +1,41 @@
+package attendance
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/board"
+	"meridian.example/cadastre/sig"
+)
+
+func TestASignatureWaitsForNoFrozenMirrorAndProgressIsPaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		var times []time.Duration
+		m, start := NewMail(), time.Now()
+		go m.keepPosting(t.Context(), func(ctx context.Context, _ []byte) error {
+			mu.Lock()
+			times = append(times, time.Since(start))
+			mu.Unlock()
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		for done := range uint64(7) {
+			m.Set(board.Reply{State: board.Checking, Done: done})
+			time.Sleep(900 * time.Millisecond)
+		}
+		signed := time.Since(start)
+		m.Set(board.Reply{State: board.Checking, Signatures: map[entry.Hash]sig.Signature{{1}: {2}}})
+		time.Sleep(board.RepostEvery + time.Second)
+		mu.Lock()
+		defer mu.Unlock()
+		if want := []time.Duration{0, progressEvery, signed, signed + board.RepostEvery}; !slices.Equal(times, want) {
+			t.Fatalf("it posted at %v, want %v", times, want)
+		}
+	})
+}

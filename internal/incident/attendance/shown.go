@@ -1,0 +1,102 @@
+package attendance
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/board"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+)
+
+// Shown is what a trustee read before answering about a fence.
+type Shown struct {
+	Fence  trust.Hash `json:"fence"`
+	Agreed bool       `json:"agreed"`
+	// Proposal is nil if the fence came without one, and Ruling is then the trustee's own file.
+	Proposal *board.Proposal `json:"proposal,omitempty"`
+	Ruling   ruling.Draft    `json:"ruling,omitzero"`
+	// Effect is nil if it was not known yet, and for an upkeep.
+	Effect *Effect `json:"effect,omitempty"`
+}
+
+// An Effect is what a recovery would undo, in a form that honest writes leave as it is.
+type Effect struct {
+	// Verdicts is the quarantine's root, since Lines name only the first few holders.
+	Verdicts entry.Hash `json:"verdicts"`
+	Lines    []string   `json:"lines"`
+}
+
+// EffectOf names up to most holders of each group.
+func EffectOf(f *findings.Findings, impact *explain.Impact, most int) *Effect {
+	var text strings.Builder
+	impact.WriteText(&text, most)
+	return &Effect{Verdicts: f.QuarantineRoot, Lines: strings.Split(strings.TrimSpace(text.String()), "\n")}
+}
+
+// A Recomputed is what a trustee's own check of a recovery's record found.
+type Recomputed struct {
+	Effect *Effect
+	// SameRuling says that the record's ruling is what the shown one comes to.
+	SameRuling bool
+	// State is the one at the record's head.
+	State *state.State
+}
+
+// Changes are all that a record does otherwise than a trustee was shown.
+type Changes struct {
+	Lines []string
+	// OfKeys and OfRuling say that the lines do not tell all of that part, so that it must be shown whole.
+	OfKeys, OfRuling bool
+}
+
+// Changes takes a nil r for an upkeep.
+func (s *Shown) Changes(record *trust.Record, r *Recomputed) (c Changes) {
+	add := func(is bool, format string, args ...any) bool {
+		if line := fmt.Sprintf(format, args...); is && !slices.Contains(c.Lines, line) {
+			c.Lines = append(c.Lines, line)
+		}
+		return is
+	}
+	isItsFence := record.Fence.Digest() == s.Fence
+	add(isItsFence && !s.Agreed, "You said no to its fence, which others have signed.")
+	add(!isItsFence, "It follows ANOTHER FENCE than the one that you were shown, with the reason %.300q.", ceremony.ReasonOf(record.Fence))
+	c.OfKeys = add(s.Proposal == nil, "The fence came without a proposal, so you have not seen its keys.")
+	if s.Proposal != nil {
+		c.Lines = append(c.Lines, s.Proposal.Departures(record)...)
+	}
+	if r == nil {
+		return c
+	}
+	if p := s.Proposal; p != nil {
+		order, err := ceremony.DraftOrder(record, r.State, p.Members)
+		if len(p.Members) == 0 {
+			order, err = nil, nil
+		}
+		c.OfKeys = add(err != nil || !ceremony.SameOrder(order, ceremony.Enclosed(record)), "The members' new keys are not those that were proposed.")
+		add(len(record.Abandoned) > 0 && (p.CutAt == nil || *p.CutAt != record.Head), "It CUTS the log at %d entries.", record.Head.Size)
+	}
+	c.OfRuling = add(!r.SameRuling, "Its RULING is another.")
+	add(len(record.Lost) > 0 && len(s.Ruling.GiveUp.Entries) == 0, "It GIVES UP entries.")
+	add(record.KeptIrregular > 0 && s.Ruling.Irregular == "" && len(s.Ruling.Keep) == 0, "It keeps irregular changes, which the ruling had left undecided.")
+	add(record.Adopted != s.Ruling.AdoptQuarantine, "It differs in the verdicts that it ADOPTS for lost ones.")
+	if add(s.Effect == nil, "Who loses and gains was not known then.") {
+		c.OfRuling = true
+		return c
+	}
+	add(s.Effect.Verdicts != r.Effect.Verdicts, "It undoes other changes, as it does if a thief has written since.")
+	only := func(sign string, in, other *Effect) {
+		for _, line := range in.Lines {
+			add(!slices.Contains(other.Lines, line), "%s %s", sign, strings.TrimSpace(line))
+		}
+	}
+	only("-", s.Effect, r.Effect)
+	only("+", r.Effect, s.Effect)
+	return c
+}
