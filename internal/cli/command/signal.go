@@ -18,3 +18,19 @@ func untilSignal() (context.Context, context.CancelFunc) {
 	context.AfterFunc(ctx, func() { time.AfterFunc(repeatAfter, stop) })
 	return ctx, stop
 }
+
+// OnHangup calls reload at each SIGHUP until ctx ends. From now on that signal, which renewal hooks and log rotation send, does not end the process.
+func OnHangup(ctx context.Context, reload func()) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for {
+			select {
+			case <-hangups:
+				reload()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+}

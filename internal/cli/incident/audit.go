@@ -11,19 +11,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/cli/command"
+	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/incident/monitor"
-	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/workdir"
 )
 
 func auditCommand() *cobra.Command {
 	var f auditFlags
-	var follow, pastAlarms bool
+	var watch monitorFlags
 	cmd := &cobra.Command{
 		Use:   "audit --trust FILE --dir DIR [--source DIR_OR_URL]...",
 		Short: "Check every change in the log, without stopping anything", Args: cobra.NoArgs,
@@ -37,25 +36,16 @@ It is 1 if it found nothing in an epoch that is fenced, since a later one may ha
 It is 6 if it found nothing, and left some seals unchecked, which --scan checks, only tried a changed ruling,
 or read only sources that keep no documents.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if pastAlarms && !follow {
-				return errors.New("--past-alarms is for the monitor: add --follow")
+			if err := watch.check(); err != nil {
+				return err
 			}
 			start := time.Now()
 			a, _, err := f.auditor(cmd)
 			if err != nil {
 				return err
 			}
-			if follow {
-				lock, err := recovery.ClaimDir(a)
-				if err != nil {
-					return err
-				}
-				defer func() { _ = lock.Close() }()
-				watch := monitor.Follow
-				if pastAlarms {
-					watch = monitor.FollowPastAlarms
-				}
-				return printAlarm(cmd, watch(cmd.Context(), *a))
+			if watch.follow {
+				return watch.run(cmd, a)
 			}
 			a.Purpose = audit.ForOperator
 			findings, err := auditInDir(cmd.Context(), a)
@@ -66,13 +56,8 @@ or read only sources that keep no documents.`,
 		},
 	}
 	f.add(cmd)
-	cmd.Flags().BoolVar(&follow, "follow", false, "keep checking new entries, and exit with status 4 at the first forgery, irregular change or wrong seal")
-	// --past-alarms keeps the log watched during an investigation. It is off so that a monitor which
-	// is restarted unattended does not fall silent about an alarm that nobody saw. See journal/follower.md.
-	cmd.Flags().BoolVar(&pastAlarms, "past-alarms", false, "with --follow, go on past the alarms already raised in this directory, and exit only at a new one")
-	cmd.MarkFlagsMutuallyExclusive("follow", "ruling")
-	cmd.MarkFlagsMutuallyExclusive("follow", "irregular")
-	cmd.MarkFlagsMutuallyExclusive("follow", "scan")
+	watch.add(cmd)
+	flagset.AddConfig(cmd)
 	return cmd
 }
 
@@ -108,18 +93,6 @@ func writeFindings(w io.Writer, dir string, f *findings.Findings) {
 		fmt.Fprintf(w, "\nLeads:       what stolen keys signed validly stands until a ruling names it; look for it with %s\n", output.CommandLine("explain", "--dir", dir, allLeads))
 	}
 	fmt.Fprintf(w, "Report:      %s (as JSON: %s)\n", filepath.Join(dir, report.File), filepath.Join(dir, workdir.FindingsFile))
-}
-
-func printAlarm(cmd *cobra.Command, err error) error {
-	alarm, raised := errors.AsType[*findings.Alarm](err)
-	if !raised && cmd.Context().Err() == nil {
-		return err
-	}
-	printed := output.Print(cmd, map[string]any{"alarm": alarm}, func(io.Writer) {})
-	if raised {
-		return errors.Join(alarm, printed)
-	}
-	return printed // it was told to stop
 }
 
 func printAudit(cmd *cobra.Command, dir string, f *findings.Findings, took time.Duration) error {

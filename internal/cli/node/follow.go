@@ -47,7 +47,9 @@ rules it raises an alarm, and its answers stay before that entry until a recover
 			log, flush := nodeLogger(cmd)
 			defer flush()
 			cfg.Logger = log
+			public.secure.reloadOnHangup(cmd.Context(), log)
 			ports := newListeners()
+			cfg.Metrics = ports.listen("metrics-listen", public.metrics)
 			if cfg.Public, cfg.Frontends = public.open(ports, log); ports.faults != nil {
 				return ports.faults
 			}

@@ -17,7 +17,8 @@ import (
 
 func mirrorCommand() *cobra.Command {
 	var config mirror.Config
-	var trustFile, keyFile, listen, tlsCert, tlsKey string
+	var trustFile, keyFile, listen string
+	var secure tlsFlags
 	var grants, proxies []string
 	cmd := &cobra.Command{
 		Use: "mirror", Short: "Run a mirror, which keeps the log and its documents in escrow", Args: cobra.NoArgs,
@@ -37,7 +38,7 @@ func mirrorCommand() *cobra.Command {
 			if config.Proxies, err = parseProxies(proxies); err != nil {
 				return err
 			}
-			if tlsCert == "" && len(proxies) == 0 {
+			if secure.certFile == "" && len(proxies) == 0 {
 				if err := checkPlainMirror(cmd.Context(), config, listen); err != nil {
 					return err
 				}
@@ -45,12 +46,13 @@ func mirrorCommand() *cobra.Command {
 			log, flush := nodeLogger(cmd)
 			defer flush()
 			config.Logger = log
+			secure.reloadOnHangup(cmd.Context(), log)
 			m, err := mirror.Open(config)
 			if err != nil {
 				return err
 			}
 			defer func() { err = errors.Join(err, m.Close()) }()
-			listener, err := listenPublic(listen, tlsCert, tlsKey)
+			listener, err := secure.listen(listen)
 			if err != nil {
 				return err
 			}
@@ -64,10 +66,9 @@ func mirrorCommand() *cobra.Command {
 	f.StringVar(&config.Dir, "dir", "", "its data `directory`")
 	f.StringVar(&listen, "listen", "", "the `host:port` to serve on")
 	f.StringVar(&config.Seed, "seed", "", "a seed or backup `directory` from which to start an empty data directory")
-	f.StringArrayVar(&grants, "operator", nil, "a public key that may read documents until the next recovery, as `KEY` or KEY@EPOCH (repeatable)")
+	f.StringArrayVar(&grants, "operator", nil, "a public key that may read documents and use the mailbox until the next recovery, as `KEY` or KEY@EPOCH (repeatable)")
 	f.StringToStringVar(&config.Dial, "dial", nil, "reach a node at another address, as `URL=OTHER` (repeatable)")
-	f.StringVar(&tlsCert, "tls-cert", "", "PEM certificate `file`, to serve HTTPS")
-	f.StringVar(&tlsKey, "tls-key", "", "PEM key `file` for --tls-cert")
+	secure.add(cmd)
 	addProxyFlag(cmd, &proxies)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.Require(cmd, "trust", "key", "dir", "listen")

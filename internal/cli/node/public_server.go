@@ -20,7 +20,8 @@ import (
 // publicFlags say how a replica or a follower serves readers.
 type publicFlags struct {
 	listen, rdap, rdapPath, whois string
-	tlsCert, tlsKey               string
+	metrics                       string
+	secure                        tlsFlags
 	proxies                       []string
 	limits                        map[string]string
 	// irr is set by a follower.
@@ -34,8 +35,10 @@ func (f *publicFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.rdap, "rdap", "", "`address` of the RDAP service")
 	flags.StringVar(&f.rdapPath, "rdap-path", "", "the `path` under which RDAP is published, such as /registry")
 	flags.StringVar(&f.whois, "whois", "", "`address` of the WHOIS service")
-	flags.StringVar(&f.tlsCert, "tls-cert", "", "PEM certificate `file` for the public API and RDAP")
-	flags.StringVar(&f.tlsKey, "tls-key", "", "PEM key `file` for --tls-cert")
+	// --metrics-listen lets Prometheus scrape without an operator's key. It is off because whoever
+	// reaches it can read the metrics. Turn it on at an address that only the monitoring can reach.
+	flags.StringVar(&f.metrics, "metrics-listen", "", "`address` at which to serve Prometheus metrics without authentication")
+	f.secure.add(cmd)
 	addProxyFlag(cmd, &f.proxies)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 }
@@ -52,7 +55,7 @@ func (f *publicFlags) config() (cfg server.Config, err error) {
 	if cfg.Proxies, err = parseProxies(f.proxies); err != nil {
 		return cfg, err
 	}
-	cfg.TLS, err = publicTLS(f.tlsCert, f.tlsKey)
+	cfg.TLS, err = f.secure.config()
 	return cfg, err
 }
 

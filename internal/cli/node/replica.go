@@ -17,7 +17,7 @@ import (
 
 type replicaFlags struct {
 	trust, dir, seed, key     string
-	peerListen, metrics       string
+	peerListen                string
 	logKeys, peers, operators []string
 	dial                      map[string]string
 	await                     bool
@@ -43,6 +43,7 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 			log, flush := nodeLogger(cmd)
 			defer flush()
 			cfg.Logger = log
+			f.public.secure.reloadOnHangup(cmd.Context(), log)
 			if f.await {
 				err := f.awaitSeed(cmd.Context(), &cfg)
 				if cmd.Context().Err() != nil {
@@ -76,9 +77,6 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 	flags.StringArrayVar(&f.operators, "operator", nil, "an operator's public key, which counts until the next recovery, as `KEY` or KEY@EPOCH (repeatable)")
 	flags.StringToStringVar(&f.dial, "dial", nil, "reach a witness or mirror at another address, as `URL=URL` (repeatable)")
 	flags.StringVar(&f.peerListen, "peer-listen", "", "`address` for replicas and operators, with mutual TLS")
-	// --metrics-listen lets Prometheus scrape without an operator's key. It is off because whoever
-	// reaches it can read the metrics. Turn it on at an address that only the monitoring can reach.
-	flags.StringVar(&f.metrics, "metrics-listen", "", "`address` at which to serve Prometheus metrics without authentication")
 	f.public.add(cmd)
 	command.Require(cmd, "trust", "dir", "log-key", "key", "peer", "listen", "peer-listen")
 	return cmd
@@ -128,6 +126,6 @@ func (f *replicaFlags) readLogKeys() (keys []*sig.PrivateKey, faults error) {
 func (f *replicaFlags) listenAll(cfg *replica.Config) error {
 	ports := newListeners()
 	cfg.Public, cfg.Frontends = f.public.open(ports, cfg.Logger)
-	cfg.Private, cfg.Metrics = ports.listen("peer-listen", f.peerListen), ports.listen("metrics-listen", f.metrics)
+	cfg.Private, cfg.Metrics = ports.listen("peer-listen", f.peerListen), ports.listen("metrics-listen", f.public.metrics)
 	return ports.faults
 }

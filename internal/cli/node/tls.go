@@ -1,34 +1,68 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/cli/command"
 )
 
-// publicTLS reads --tls-cert and --tls-key. It returns nil if they were not given.
-func publicTLS(certFile, keyFile string) (*tls.Config, error) {
-	if certFile == "" && keyFile == "" {
-		return nil, nil
-	}
-	if certFile == "" || keyFile == "" {
-		return nil, errors.New("HTTPS needs both tls-cert and tls-key")
-	}
-	cert, err := tls.LoadX509KeyPair(certFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}, nil
+// tlsFlags name a server's certificate, and hold the one in use.
+type tlsFlags struct {
+	certFile, keyFile string
+	current           atomic.Pointer[tls.Certificate]
 }
 
-// listenPublic listens on address, with TLS if a certificate is given.
-func listenPublic(address, certFile, keyFile string) (net.Listener, error) {
-	secure, err := publicTLS(certFile, keyFile)
+func (f *tlsFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.certFile, "tls-cert", "", "PEM certificate `file`, to serve HTTPS; SIGHUP has it read again")
+	cmd.Flags().StringVar(&f.keyFile, "tls-key", "", "PEM key `file` for --tls-cert")
+}
+
+func (f *tlsFlags) load() error {
+	cert, err := tls.LoadX509KeyPair(f.certFile, f.keyFile)
+	if err != nil {
+		return fmt.Errorf("--tls-cert and --tls-key: %w", err)
+	}
+	f.current.Store(&cert)
+	return nil
+}
+
+// config returns nil if no certificate was given.
+func (f *tlsFlags) config() (*tls.Config, error) {
+	if f.certFile == "" && f.keyFile == "" {
+		return nil, nil
+	}
+	if f.certFile == "" || f.keyFile == "" {
+		return nil, errors.New("HTTPS needs both tls-cert and tls-key")
+	}
+	current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return f.current.Load(), nil }
+	return &tls.Config{GetCertificate: current, MinVersion: tls.VersionTLS12}, f.load()
+}
+
+// reloadOnHangup reads the certificate again at each SIGHUP. Connections that are open stay so.
+func (f *tlsFlags) reloadOnHangup(ctx context.Context, log *slog.Logger) {
+	command.OnHangup(ctx, func() {
+		if f.certFile == "" {
+			log.Info("SIGHUP: there is no certificate to read again")
+		} else if err := f.load(); err != nil {
+			log.Error("SIGHUP: the old certificate stays in use", "cause", err)
+		} else {
+			log.Info("SIGHUP: the certificate was read again", "expires", f.current.Load().Leaf.NotAfter)
+		}
+	})
+}
+
+// listen listens on address, with TLS if a certificate is given.
+func (f *tlsFlags) listen(address string) (net.Listener, error) {
+	secure, err := f.config()
 	if err != nil {
 		return nil, err
 	}

@@ -44,6 +44,7 @@ The audit believes what a worker says, so run one only on a clean machine.`,
 			}
 			log, flush := nodeLogger(cmd)
 			defer flush()
+			new(tlsFlags).reloadOnHangup(cmd.Context(), log)
 			log.Info("listening", "address", listener.Addr().String(), "key", key.Public())
 			server.Key = key
 			server.Auditors = allowed

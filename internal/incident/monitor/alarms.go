@@ -79,7 +79,7 @@ func followsTrueSeal(found replay.FalseSeals, entries [][]byte, start uint64) bo
 
 // firstIrregular returns the alarm for a replay's first irregular change from index first on, or nil.
 func (m *monitor) firstIrregular(ctx context.Context, r *replay.Result, first uint64) *findings.Alarm {
-	c, quiet := ruling.FirstIrregular(ctx, snapshots.From(m.auditor.Client, m.auditor.Chain, first), m.lastCosignedAt(), r, first, m.auditor.Dir)
+	c, quiet := ruling.FirstIrregular(ctx, snapshots.From(m.auditor.Client, m.auditor.Chain, first), m.pulse.Cosigned(), r, first, m.auditor.Dir)
 	if quiet > 0 {
 		if err := findings.NoteIrregularFrom(m.auditor.Dir, first); err != nil {
 			m.auditor.Log.Printf("WARNING: run an audit before any recovery here, since an irregular change could not be noted: %v", err)

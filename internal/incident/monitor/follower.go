@@ -84,6 +84,9 @@ func (f *follower) run(ctx context.Context) error {
 		if alarm := f.monitor.unlessRaised(f.fork(heard)); alarm != nil {
 			return alarm
 		}
+		if !f.unheard && f.edge.Size() >= target.Size {
+			f.monitor.pulse.last.Store(&beat{f.edge.Size(), time.Now()})
+		}
 		select {
 		case <-tick:
 		case <-ctx.Done():

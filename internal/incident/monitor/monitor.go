@@ -3,6 +3,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -49,28 +50,30 @@ type monitor struct {
 	// raised are the alarms to watch past, and warned has the places of those that it has met again.
 	raised []findings.Alarm
 	warned *sync.Map
-	// cosigned is the time of the freshest checkpoint that a source has shown, or nil.
-	cosigned *atomic.Pointer[time.Time]
+	pulse  *Pulse
+}
+
+// Options adjust Follow.
+type Options struct {
+	// PastAlarms returns only an alarm that has not been raised in the auditor's directory before.
+	PastAlarms bool
+	// Pulse, if set, is kept up to date.
+	Pulse *Pulse
 }
 
 // Follow audits the registry with a, and then checks each new entry as the witnesses
 // cosign it, until ctx ends or it returns an *Alarm. It goes by the witnesses,
 // because replicas in an intruder's hands need not show what they have signed.
-func Follow(ctx context.Context, a audit.Auditor) error { return watch(ctx, a, nil) }
-
-// FollowPastAlarms is Follow, but returns only an alarm that has not been raised in a's directory before.
-func FollowPastAlarms(ctx context.Context, a audit.Auditor) error {
-	raised, err := findings.ReadAlarms(a.Dir, a.Chain)
-	if err != nil {
-		a.Log.Printf("WARNING: the earlier alarms are unknown, so each counts as new: %v", err)
-		raised = nil
-	}
-	return watch(ctx, a, raised)
-}
-
-func watch(ctx context.Context, a audit.Auditor, raised []findings.Alarm) error {
+func Follow(ctx context.Context, a audit.Auditor, o Options) error {
 	a.Purpose = audit.ForMonitor
-	m := &monitor{auditor: a, sealsBehind: new(atomic.Bool), raised: raised, warned: new(sync.Map), cosigned: new(atomic.Pointer[time.Time])}
+	m := &monitor{auditor: a, sealsBehind: new(atomic.Bool), warned: new(sync.Map), pulse: cmp.Or(o.Pulse, new(Pulse))}
+	if o.PastAlarms {
+		if raised, err := findings.ReadAlarms(a.Dir, a.Chain); err != nil {
+			a.Log.Printf("WARNING: the earlier alarms are unknown, so each counts as new: %v", err)
+		} else {
+			m.raised = raised
+		}
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	var beside sync.WaitGroup
 	// The other audits outlive each follower, or a burst of entries could end them early.

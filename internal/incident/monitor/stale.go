@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -66,8 +65,8 @@ func (m *monitor) watchCosigned(ctx context.Context, location string, times chan
 			continue
 		}
 		newest := m.lastCosigned(c)
-		if newest.After(m.lastCosignedAt()) {
-			m.cosigned.Store(&newest)
+		if newest.After(m.pulse.Cosigned()) {
+			m.pulse.cosigned.Store(&newest)
 		}
 		select {
 		case times <- newest:
@@ -75,9 +74,6 @@ func (m *monitor) watchCosigned(ctx context.Context, location string, times chan
 		}
 	}
 }
-
-// lastCosignedAt returns m.cosigned, or zero.
-func (m *monitor) lastCosignedAt() time.Time { return *cmp.Or(m.cosigned.Load(), new(time.Time)) }
 
 func (m *monitor) lastCosigned(c *archive.Copy) (newest time.Time) {
 	for _, note := range c.Checkpoints() {

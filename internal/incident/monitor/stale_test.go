@@ -20,7 +20,7 @@ import (
 func TestASourceThatIsAlwaysSlowStillShowsItsCheckpoint(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
-	m := &monitor{cosigned: new(atomic.Pointer[time.Time]), auditor: audit.Auditor{Setup: audit.Setup{Chain: tt.Found(t, tt.Founding(4, 3, 1))}}}
+	m := &monitor{pulse: new(Pulse), auditor: audit.Auditor{Setup: audit.Setup{Chain: tt.Found(t, tt.Founding(4, 3, 1))}}}
 	e, cosigned := m.auditor.Chain.Current(), time.Now().Truncate(time.Second)
 	note := tt.Cosign(tt.Sign(e, tt.NewLog(9, 9).Tree(9)), cosigned, e.Config.Cosigners()...)
 	// Opening a source takes two of these questions, one after the other.

@@ -204,7 +204,7 @@ func TestTheMonitorRaisesTheAlarm(t *testing.T) {
 			})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			go func() { stopped <- monitor.Follow(ctx, s.auditor()) }()
+			go func() { stopped <- monitor.Follow(ctx, s.auditor(), monitor.Options{}) }()
 			select {
 			case <-following:
 			case err := <-stopped:

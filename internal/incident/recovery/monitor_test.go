@@ -44,7 +44,7 @@ func (s *scene) monitorSaying(said func(line string)) (following <-chan struct{}
 	s.Cleanup(func() { cancel(); running.Wait() })
 	running.Go(func() {
 		defer once()
-		result <- monitor.Follow(ctx, s.auditor())
+		result <- monitor.Follow(ctx, s.auditor(), monitor.Options{})
 	})
 	return audited, result
 }
@@ -110,7 +110,7 @@ func TestDeadSourcesDoNotExcuseWithheldEntries(t *testing.T) {
 		}
 	})
 	stopped := make(chan error, 1)
-	stopped <- monitor.Follow(ctx, s.auditor())
+	stopped <- monitor.Follow(ctx, s.auditor(), monitor.Options{})
 	s.wantAlarm(stopped, findings.AlarmWithheld)
 }
 

@@ -100,7 +100,7 @@ func TestTheMonitorSaysWhenOnlyStockWitnessesMakeTheQuorum(t *testing.T) {
 			cancel()
 		}
 	})
-	if err := monitor.Follow(ctx, s.auditor()); !errors.Is(err, context.Canceled) {
+	if err := monitor.Follow(ctx, s.auditor(), monitor.Options{}); !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
 	}
 }

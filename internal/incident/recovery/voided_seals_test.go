@@ -196,7 +196,7 @@ func TestSealsThatAPlainAuditLeftInAClosedEpochAreCheckedLater(t *testing.T) {
 						stop()
 					}
 				})
-				if err := monitor.Follow(ctx, s.auditor()); ctx.Err() == nil {
+				if err := monitor.Follow(ctx, s.auditor(), monitor.Options{}); ctx.Err() == nil {
 					t.Fatalf("the monitor stopped: %v", err)
 				}
 				stop()

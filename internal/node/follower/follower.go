@@ -38,7 +38,9 @@ type Config struct {
 	// Feeds, if set, is kept up with the legitimate state.
 	Feeds *feeds.Live
 
-	Public    net.Listener
+	Public net.Listener
+	// Metrics, if set, is where Prometheus is served.
+	Metrics   net.Listener
 	Server    server.Config
 	Frontends []server.Frontend
 	Logger    *slog.Logger
@@ -72,7 +74,8 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	notes := chronicle.Open(filepath.Join(cfg.Dir, chronicleDir), readers, cfg.Logger)
 	c := &checker{chronicle: notes, archive: a, upstreams: up, disk: disk, index: index, readers: readers, shown: shown, log: cfg.Logger}
 
-	cfg.Server.Logger, cfg.Server.Index = cfg.Logger, index
+	gauges := newMetrics(readers)
+	cfg.Server.Logger, cfg.Server.Index, cfg.Server.Metrics = cfg.Logger, index, gauges
 	srv := server.NewReadOnly(readers, cfg.Server)
 	srv.HandleArchive(a.Dir, a.HandlerAt(func(sig.PublicKey) bool { return false }, readers.checkpoint))
 	srv.HandleDisk(certificates.Path, certificates.Handler(a.Dir, a.Chain))
@@ -80,6 +83,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	holderfeed.Serve(srv, notes)
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return srv.Serve(ctx, cfg.Public) })
+	if cfg.Metrics != nil {
+		servers.Go(func() error { return gauges.Serve(ctx, cfg.Metrics) })
+	}
 	for _, frontend := range cfg.Frontends {
 		servers.Go(func() error { return frontend(ctx, srv) })
 	}

@@ -3,17 +3,13 @@ package mirror
 import (
 	"net/http"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"meridian.example/cadastre/internal/node/metrics"
 )
 
 func (m *Mirror) metrics() http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry := metrics.New("cadastre_mirror_")
 	gauge := func(name, help string, value func() uint64) {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "cadastre_mirror_" + name, Help: help},
-			func() float64 { return float64(value()) }))
+		registry.Gauge(name, help, func() float64 { return float64(value()) })
 	}
 	one := map[bool]uint64{true: 1}
 	gauge("epoch", "The newest epoch accepted.", func() uint64 { return m.store.Chain().Current().Number })
@@ -22,5 +18,5 @@ func (m *Mirror) metrics() http.Handler {
 	gauge("fenced", "1 if the newest epoch is fenced.", func() uint64 { return one[m.store.State().Fence != nil] })
 	gauge("ready", "1 once it can cosign after a start.", func() uint64 { return one[m.ready() == nil] })
 	gauge("incomplete_segments", "Segments with entries or documents that no copy has supplied.", m.archive.Incomplete)
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 2, DisableCompression: true})
+	return registry.Handler()
 }

@@ -31,7 +31,7 @@ type admitter struct {
 	finder    *changeFinder
 	copies    *copyList
 	holdsCopy *atomic.Pointer[holds.Copy]
-	metrics   *metrics
+	metrics   *meters
 	log       *slog.Logger
 
 	senders  *senders

@@ -43,7 +43,7 @@ type advancer struct {
 	archiveDisk *consensus.DiskTimer
 	// applying returns when the command at hand was committed, or an earlier moment.
 	applying func() lead.Moment
-	metrics  *metrics
+	metrics  *meters
 	log      *slog.Logger
 
 	// proposed is the sealed state that this replica last proposed, so that it need not compute it twice.

@@ -78,7 +78,7 @@ type Replica struct {
 	web       *http.Client // reaches peers' and mirrors' archives; each call limits its own time
 	cosigners *cosign.Client
 	limits    limits
-	metrics   *metrics
+	metrics   *meters
 	recent    *recentChanges
 	index     *logindex.Index
 	started   time.Time
@@ -149,7 +149,7 @@ func (r *Replica) run(ctx context.Context) (err error) {
 	})
 	tasks.Go(func() error { return r.servePublic(listening, srv) })
 	if r.cfg.Metrics != nil {
-		tasks.Go(func() error { return r.metrics.serve(listening, r.cfg.Metrics) })
+		tasks.Go(func() error { return r.metrics.registry.Serve(listening, r.cfg.Metrics) })
 	}
 	for _, frontend := range r.cfg.Frontends {
 		tasks.Go(func() error { return frontend(listening, srv) })

@@ -73,7 +73,7 @@ type snapshotter struct {
 	shift   uint64
 	saved   func() *sealedState
 	persist func(*sealedState) error
-	metrics *metrics
+	metrics *meters
 	log     *slog.Logger
 }
 

@@ -44,7 +44,7 @@ type submitter struct {
 	finder     *changeFinder
 	outbox     *outbox
 	intake     *intake // for when this replica leads
-	metrics    *metrics
+	metrics    *meters
 	raftStatus func() consensus.Status
 	momentOf   func(term uint64) lead.Moment
 	questions  singleflight.Group

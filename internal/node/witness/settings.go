@@ -1,14 +1,11 @@
 package witness
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"strings"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/base/wordfile"
 	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/trust"
 )
@@ -16,35 +13,9 @@ import (
 // Settings are a Config as an operator gives it.
 type Settings struct {
 	Trust, Key, Dir string // paths
-	TLSCert, TLSKey string // paths, for HTTPS
 	Listen          string
 	Name            string
 	Logs            []string // verifier keys, each with its origin after a space if that is not its name
-}
-
-// FillFrom reads a settings file. What s already holds wins.
-func (s *Settings) FillFrom(path string) error {
-	paths := map[string]*string{"trust": &s.Trust, "key": &s.Key, "dir": &s.Dir, "tls-cert": &s.TLSCert, "tls-key": &s.TLSKey}
-	plain := map[string]*string{"listen": &s.Listen, "name": &s.Name}
-	seen := map[string]bool{}
-	return wordfile.Read(path, func(keyword string, words []string) error {
-		value := strings.Join(words, " ")
-		field := cmp.Or(paths[keyword], plain[keyword])
-		switch {
-		case field == nil && keyword != "log":
-			return fmt.Errorf("unknown setting %.40q: use trust, key, dir, listen, tls-cert, tls-key, name or log", keyword)
-		case value == "" || seen[keyword]:
-			return fmt.Errorf("give %s once, with a value", keyword)
-		case field == nil:
-			s.Logs = append(s.Logs, value)
-			return nil
-		case paths[keyword] != nil && !filepath.IsAbs(value):
-			value = filepath.Join(filepath.Dir(path), value)
-		}
-		*field = cmp.Or(*field, value)
-		seen[keyword] = true
-		return nil
-	})
 }
 
 // Config reads the files that s names.

@@ -318,20 +318,6 @@ func TestForeignLogCannotForkAcrossARestart(t *testing.T) {
 	}
 }
 
-func TestSettingsFileIsRelativeAndYieldsToFlags(t *testing.T) {
-	dir := t.TempDir()
-	path := filepath.Join(dir, "witness.conf")
-	must(t, os.WriteFile(path, []byte("\ufeffkey my key \r\n\r\nlisten 127.0.0.1:1 # mine\r\n"), 0o644))
-	s := witness.Settings{Listen: "127.0.0.1:2"}
-	if err := s.FillFrom(path); err != nil || s.Key != filepath.Join(dir, "my key") || s.Listen != "127.0.0.1:2" {
-		t.Errorf("%+v, %v", s, err)
-	}
-	must(t, os.WriteFile(path, []byte("key a\nport 1\n"), 0o644))
-	if err := s.FillFrom(path); err == nil || !strings.Contains(err.Error(), "witness.conf:2: unknown setting") {
-		t.Error(err)
-	}
-}
-
 // A stolen log key could otherwise lead the witnesses to a tree that nobody holds, and force a recovery to cut the log.
 func TestAWitnessGoesNoFurtherThanTheOthersHaveInAnEpochThatDoesNotEscrow(t *testing.T) {
 	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(8, 5, 3)))
