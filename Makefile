@@ -11,7 +11,7 @@ RELEASE  = cadastre-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 # What a release holds beside the programs. It is a list, so that stray files such as keys
 # are never packed. The manual's tests check that it lacks no package and no link's target.
 SOURCE  := README.md CHANGELOG.md KNOWN-ISSUES.md LICENSE Makefile go.mod go.sum .ci .gitattributes .gitignore .golangci.yml \
-	docs journal examples cmd internal interop recorder \
+	docs journal examples deploy cmd internal interop recorder \
 	api bases certificate checkpoint client entry history notice number receipt rules sig state trie trust verdict
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners

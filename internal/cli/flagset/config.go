@@ -21,11 +21,15 @@ const (
 // AddConfig gives a server --config, a file with a line for each flag.
 func AddConfig(cmd *cobra.Command) {
 	path := cmd.Flags().String(configFlag, "", "a `file` of settings: on each line, a flag's name and its value. Its paths are relative to it, and a flag wins over it")
-	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { // Cobra looks for the required flags afterwards.
-		if *path == "" {
-			return nil
+	next := cmd.PreRunE
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) (err error) { // Cobra looks for the required flags afterwards.
+		if cmd.Flags().Changed(configFlag) {
+			err = ReadConfig(cmd.LocalFlags(), *path)
 		}
-		return ReadConfig(cmd.LocalFlags(), *path)
+		if err != nil || next == nil {
+			return err
+		}
+		return next(cmd, args)
 	}
 }
 

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -44,6 +45,9 @@ type recoverFlags struct {
 	fenceAnyway bool
 	memberKeys  []string
 	members     []ceremony.MemberKey
+
+	replicaConfigFiles []string
+	replicaConfigs     []replicaConfig
 }
 
 func recoverCommand() *cobra.Command {
@@ -81,6 +85,7 @@ or are to be erased again.`,
 	flags.StringArrayVar(&f.operators, "operator", nil, "a new operator's public `key`, or its key file, for the record to name (repeatable)")
 	flags.Uint8Var(&f.poolThreshold, "pool-threshold", 0, "how many registrar's keys must sign for the pool (default: as the trustees last set it)")
 	flags.StringArrayVar(&f.replicas, "replica", nil, "a new replica's `URL` (repeatable; default: the old ones)")
+	flags.StringArrayVar(&f.replicaConfigFiles, "replica-config", nil, "with --new-keys, a clean copy of the replicas' settings `file`, for the commands that start them (once, or once for each)")
 	// --deliver saves copying the seed by hand, and sends the state while the epoch opens. It is off
 	// because the trust file has no replica's key or private address. Turn it on for each new replica
 	// that waits on another machine. See journal/finish.md.
@@ -120,6 +125,12 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 		return o, err
 	}
 	o.Members = f.members
+	if f.replicaConfigs, err = input.Each(f.replicaConfigFiles, readReplicaConfig); err != nil {
+		return o, err
+	}
+	if _, err := f.configsFor(cmp.Or(len(f.replicas), len(o.Chain.Addresses().Replicas), len(o.Chain.Current().Record.Config.Replicas))); err != nil {
+		return o, err
+	}
 	if f.keyDir != "" {
 		if err := f.makeKeys(cmd.Context(), o.Setup); err != nil {
 			return o, err

@@ -135,7 +135,7 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 	// The seed appears before the command ends, so these are needed beforehand.
 	starts, err := f.replicaCommands(record, moved)
 	if len(starts) > 0 {
-		g.add("Operations", `ready a clean machine for each of these, and run it there once the recovery says "replicas can start". `+needsThisRelease, starts...)
+		g.add("Operations", `ready a clean machine for each of these, and run it there once the recovery says "replicas can start". `+needsThisRelease+f.otherSettings(), starts...)
 	}
 	return g, err
 }
@@ -179,7 +179,7 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order client.Bundle) (*gu
 	if err != nil {
 		return nil, err
 	}
-	g.add("Operations", fmt.Sprintf("take the old replicas off the network. Start fresh ones on clean machines, with the log key %s and --seed %s. %s Writes resume then.", f.logKey, seed, needsThisRelease), starts...)
+	g.add("Operations", fmt.Sprintf("take the old replicas off the network. Start fresh ones on clean machines, with the log key %s and --seed %s. %s Writes resume then.%s", f.logKey, seed, needsThisRelease, f.otherSettings()), starts...)
 	for _, address := range o.Undelivered {
 		g.add("Operations", fmt.Sprintf("The replica at %s did not take the seed. Unless it has one, run this again, or copy the seed to it.", address))
 	}

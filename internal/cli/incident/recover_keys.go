@@ -1,30 +1,21 @@
 package incident
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
-	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/recovery"
-	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/node/operators"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/trust"
 )
 
 // A keyDir holds the keys that recover makes. A key that is there is never replaced,
@@ -138,54 +129,4 @@ func (f *recoverFlags) newOperators() ([]sig.PublicKey, error) {
 		keys = append(keys, made)
 	}
 	return keys, err
-}
-
-// firstPeerPort is where a replica is told to listen for the others, as in the manual.
-const firstPeerPort = 7000
-
-// replicaCommands makes a key for the replica at each of a record's URLs, and returns the commands that
-// start them. It returns none if the replicas have keys of their own.
-func (f *recoverFlags) replicaCommands(record *trust.Record, moved trust.Addresses) (commands []string, err error) {
-	if !f.makesReplicaKeys() {
-		return nil, nil
-	}
-	_, operator, err := keyDir(f.keyDir).notedKey("operator")
-	if err != nil {
-		return nil, err
-	}
-	urls := moved.ReplicasOf(&record.Config)
-	urls = urls[:min(len(urls), max(len(moved.Replicas), len(record.Config.Replicas)))] // clients try them all
-	shared := []string{"--operator", operators.Grant{Key: operator, Epoch: record.Epoch}.String()}
-	own := make([][]string, len(urls))
-	onHost := map[string]int{}
-	for i, text := range urls {
-		u, err := url.Parse(text)
-		if err != nil {
-			return nil, err
-		}
-		name := fmt.Sprint("replica-", i+1)
-		path, key, err := keyDir(f.keyDir).notedKey(name)
-		if err != nil {
-			return nil, err
-		}
-		peerPort := strconv.Itoa(firstPeerPort + onHost[u.Hostname()])
-		onHost[u.Hostname()]++
-		local := "" // all interfaces, unless the registry is a rehearsal on one machine
-		if direct.IsLoopbackHost(u.Hostname()) {
-			local = u.Hostname()
-		}
-		own[i] = []string{
-			"replica", "--trust", filepath.Join(f.dir, recovery.PublicTrustFile), "--seed", filepath.Join(f.dir, workdir.SeedDir), "--log-key", f.logKey,
-			"--key", path, "--dir", fmt.Sprintf("%s-epoch-%d", name, record.Epoch),
-			"--listen", net.JoinHostPort(local, cmp.Or(u.Port(), u.Scheme)), "--peer-listen", net.JoinHostPort(local, peerPort),
-		}
-		if u.Scheme == "https" {
-			own[i] = append(own[i], "--tls-cert", "cert.pem", "--tls-key", "key.pem")
-		}
-		shared = append(shared, "--peer", key.String()+"@"+net.JoinHostPort(u.Hostname(), peerPort))
-	}
-	for _, words := range own {
-		commands = append(commands, output.CommandLine(slices.Concat(words, shared)...))
-	}
-	return commands, nil
 }

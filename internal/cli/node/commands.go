@@ -3,9 +3,15 @@ package node
 
 import (
 	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/cli/flagset"
 )
 
 // Commands builds the top-level commands of this package.
 func Commands() []*cobra.Command {
-	return []*cobra.Command{followCommand(), mirrorCommand(), replicaCommand(), witnessCommand(), workerCommand()}
+	servers := []*cobra.Command{followCommand(), mirrorCommand(), replicaCommand(), witnessCommand(), workerCommand()}
+	for _, cmd := range servers {
+		flagset.AddConfig(cmd)
+	}
+	return servers
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/output"
@@ -24,12 +25,23 @@ func operatorGroup() *cobra.Command {
 
 const operatorTimeout = 2 * time.Minute
 
+// addPeerFlag adds --peer. It also answers to --replica, which everywhere else is a URL.
+func addPeerFlag(cmd *cobra.Command, peer *string) {
+	cmd.Flags().StringVar(peer, "peer", "", "any replica, as in their own --peer: `KEY@HOST:PORT`")
+	cmd.Flags().SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		if name == "replica" {
+			name = "peer"
+		}
+		return pflag.NormalizedName(name)
+	})
+}
+
 // withOperator gives cmd the flags that name a replica and an operator, and runs it connected.
 func withOperator(cmd *cobra.Command, run func(ctx context.Context, c *operator.Client, args []string) error) *cobra.Command {
 	var keyFile, replica string
 	cmd.Flags().StringVar(&keyFile, "key", "", "the operator's key `file`")
-	cmd.Flags().StringVar(&replica, "replica", "", "any replica's key and --peer-listen address, as `KEY@HOST:PORT`")
-	command.Require(cmd, "key", "replica")
+	addPeerFlag(cmd, &replica)
+	command.Require(cmd, "key", "peer")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		key, err := keyfile.Read(keyFile)
 		if err != nil {
@@ -59,7 +71,7 @@ func reportCommand() *cobra.Command {
 			return err
 		}
 		return output.Print(cmd, report, func(w io.Writer) {
-			fmt.Fprintf(w, "%s: %s in term %d, at checkpoint %s\n", report.Name, report.Role, report.Term, report.Checkpoint)
+			fmt.Fprintf(w, "%s: %s in term %d, at checkpoint %s\n", report.Name, output.RoleInWords(report.Role), report.Term, report.Checkpoint)
 			if report.Problem != "" {
 				fmt.Fprintf(w, "problem    %s\n", report.Problem)
 			}
@@ -115,7 +127,7 @@ Writes go on meanwhile. Then start the new replica on an empty directory.`,
 			return err
 		}
 		if r.Old == c.Key {
-			return errors.New("--replica names the one being replaced: ask one that stays")
+			return errors.New("--peer names the one being replaced: ask one that stays")
 		}
 		if err := c.Replace(ctx, r); err != nil {
 			return err

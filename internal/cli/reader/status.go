@@ -80,6 +80,7 @@ func printStatus(w io.Writer, s *client.Status, all bool) {
 		if node.Lag != nil {
 			lag = fmt.Sprint(*node.Lag)
 		}
+		node.State = output.RoleInWords(node.State)
 		fmt.Fprintf(table, "%s %s\t%s\t%s\t%s\t%s\n",
 			node.Kind, output.Printable(node.Name), node.URL, output.Printable(node.State), lag, output.Printable(signedQuery.ReplaceAllString(node.Note, "")))
 	}

@@ -57,6 +57,7 @@ with TLS before --listen, or use --out. The registry's nodes then need HTTPS too
 	flagset.AddTrust(cmd, &trustFile)
 	cmd.Flags().StringVar(&listen, "listen", "", "serve it at this `host:port`, such as localhost:8080")
 	cmd.Flags().StringVar(&out, "out", "", "write it to this `directory`")
+	flagset.AddConfig(cmd)
 	cmd.MarkFlagsOneRequired("listen", "out")
 	cmd.MarkFlagsMutuallyExclusive("listen", "out")
 	return cmd
@@ -68,6 +69,7 @@ func serveSite(cmd *cobra.Command, site *web.Site, registry, address string) err
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer ln.Close()
+	command.OnHangup(cmd.Context(), func() {})
 	at := ln.Addr().(*net.TCPAddr)
 	url := fmt.Sprintf("http://%s/", at)
 	if at.IP.Equal(net.IPv4(127, 0, 0, 1)) || at.IP.Equal(net.IPv6loopback) || at.IP.IsUnspecified() { // A passkey belongs to a name.
