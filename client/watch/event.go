@@ -7,6 +7,7 @@ import (
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
@@ -21,6 +22,8 @@ type Event struct {
 	Recovery bool           `json:"recovery,omitempty"`
 	ID       entry.ID       `json:"id,omitzero"`
 	Says     string         `json:"says"`
+	// Headline is the gist of Says, in everyday words. A recovery has none.
+	Headline string `json:"-"`
 	// Op is the change's operation, and Numbers are those that it is about, if any.
 	Op      string       `json:"op,omitempty"`
 	Numbers number.Range `json:"numbers,omitzero"`
@@ -74,7 +77,7 @@ func (e Event) Flagged() bool {
 
 func changeEvent(holder entry.HolderID, index uint64, c *entry.Change, signers []sig.PublicKey) Event {
 	numbers, _ := entry.Addresses(c.Op)
-	return Event{Holder: holder, Index: index, ID: c.ID(), Says: c.Op.String(), Op: c.Op.Code().String(), Numbers: numbers, Parties: c.Parties(), Signers: signers}
+	return Event{Holder: holder, Index: index, ID: c.ID(), Says: c.Op.String(), Headline: headline.Of(c.Op), Op: c.Op.Code().String(), Numbers: numbers, Parties: c.Parties(), Signers: signers}
 }
 
 func (e Event) String() string {

@@ -229,6 +229,8 @@ export interface Entry {
   /** The change's id. */
   id?: string;
   op: string;
+  /** The gist of `says`. An import and a recovery have none. */
+  headline?: string;
   /** What it did, with holders' names. It may have several lines. */
   says: string;
   signers?: Signer[];

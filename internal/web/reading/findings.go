@@ -148,7 +148,7 @@ func levelOf(e watch.Event) string {
 }
 
 func entryOfEvent(e watch.Event, called names) Entry {
-	shown := Entry{Index: e.Index, ID: e.ID, Op: e.Op, Says: called.in(e.Says, e.Parties), Signers: called.signers(e.Signers), Level: levelOf(e)}
+	shown := Entry{Index: e.Index, ID: e.ID, Op: e.Op, Headline: called.in(e.Headline, e.Parties), Says: called.in(e.Says, e.Parties), Signers: called.signers(e.Signers), Level: levelOf(e)}
 	if e.Recovery {
 		shown.Op = "recovery"
 	}

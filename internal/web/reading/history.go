@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/verifying"
 	"meridian.example/cadastre/internal/registry/answers"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/internal/web/bridge"
 )
 
@@ -31,14 +32,15 @@ type History struct {
 }
 
 type Entry struct {
-	Index   uint64   `json:"index,string"`
-	ID      entry.ID `json:"id,omitzero"`
-	Op      string   `json:"op"`
-	Says    string   `json:"says"`
-	Signers []Signer `json:"signers,omitempty"`
-	When    string   `json:"when,omitempty"`
-	Level   string   `json:"level"`
-	Notes   []string `json:"notes,omitempty"`
+	Index    uint64   `json:"index,string"`
+	ID       entry.ID `json:"id,omitzero"`
+	Op       string   `json:"op"`
+	Headline string   `json:"headline,omitempty"`
+	Says     string   `json:"says"`
+	Signers  []Signer `json:"signers,omitempty"`
+	When     string   `json:"when,omitempty"`
+	Level    string   `json:"level"`
+	Notes    []string `json:"notes,omitempty"`
 }
 
 // The levels of an Entry.
@@ -147,6 +149,9 @@ func entryOfItem(item history.Item, called names) Entry {
 	e := Entry{
 		Index: item.Index, ID: item.ID, Op: item.Op, Says: called.in(item.Says, partiesOf(item)),
 		Signers: called.signers(item.Signers), When: explain.During(item.Logged), Level: plain,
+	}
+	if item.Change != nil {
+		e.Headline = called.in(headline.Of(item.Change.Op), partiesOf(item))
 	}
 	for _, note := range append(verifying.Marks(item), verifying.Remarks(item)...) {
 		e.Notes = append(e.Notes, sentence(note))

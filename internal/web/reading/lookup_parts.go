@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/answers"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/state"
@@ -43,7 +44,7 @@ func holderOf(h *state.Holder, withContacts bool) *Holder {
 		shown.Signing = fmt.Sprintf("Signatures needed: %d for a transfer, and %d for a change of contacts. The trustees are its last resort.", h.TransferThreshold, h.ManageThreshold)
 	}
 	for _, c := range h.Contacts {
-		contact := Contact{Key: c.Key.String(), Roles: c.Roles.Within(c.Range), RoleNames: []string{}, Origin: answers.Origin(c.Origin)}
+		contact := Contact{Key: c.Key.String(), Roles: headline.Roles(c.Roles.Within(c.Range)), RoleNames: []string{}, Origin: answers.Origin(c.Origin)}
 		if c.Roles != 0 {
 			contact.RoleNames = strings.Split(c.Roles.String(), ",")
 		}
