@@ -72,6 +72,14 @@ func newSite(page fs.FS, chain *trust.Chain, release string) (*Site, error) {
 	}
 	// The policy is in the file too, for hosts that set no header.
 	files[indexFile] = bytes.Replace(files[indexFile], []byte("<!-- policy -->"), []byte(`<meta http-equiv="Content-Security-Policy" content="`+pagePolicy+`">`), 1)
+	// Otherwise each level of imports would cost a round trip.
+	var preloads []byte
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		if strings.HasSuffix(name, ".js") && strings.Contains(name, "/") {
+			preloads = fmt.Appendf(preloads, `<link rel="modulepreload" href="%s">`, name)
+		}
+	}
+	files[indexFile] = bytes.Replace(files[indexFile], []byte("<!-- modules -->"), preloads, 1)
 	var sums []byte
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		sums = fmt.Appendf(sums, "%x  %s\n", sha256.Sum256(files[name]), name)

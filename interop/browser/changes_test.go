@@ -24,7 +24,7 @@ func TestAMemberFindsATheftAndDisputesIt(t *testing.T) {
 
 	r.cadastre(t, "route", "add", "10.9.0.0/24", "AS64666", "--key", stolenFile)
 	b.reload()
-	b.sees("Since you confirmed", "AS64666", "Check this")
+	b.sees("Since you confirmed", "Let AS64666 announce 10.9.0.0/24", "Check this")
 	b.lacks("AS4200000009")
 	b.tick("This was not me*")
 	b.lacks("I confirm these changes")

@@ -64,7 +64,7 @@ func TestANewKeyFileClaimsAHolder(t *testing.T) {
 	b.choose("Key file", r.Keys.Registrars[0])
 	b.fill("Passphrase", passphrase)
 	b.press("Sign")
-	b.sees("has another key than the open one")
+	b.sees("That file is not the open key’s")
 	b.inspect("review-claim")
 	b.choose("Key file", file)
 	b.fill("Passphrase", passphrase)

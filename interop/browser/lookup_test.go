@@ -56,7 +56,7 @@ func TestAnyoneCanLookUpAndVerify(t *testing.T) {
 
 	b.menu("Verify")
 	b.choose("Choose a file to verify", answer)
-	b.sees("What it shows", "SAMPLE-1")
+	b.sees("is genuine", "10.1.0.5")
 	b.inspect("verify")
 	genuine, err := os.ReadFile(answer)
 	must(t, err)

@@ -31,7 +31,7 @@ func TestAMemberEditsRecordsAndRoutes(t *testing.T) {
 	b.fill("Prefix", "10.2.0.0/24")
 	b.fill("Origin", "AS4200000002")
 	b.press("Review the route")
-	b.sees("10.2.0.0/24", "AS4200000002", "Your signature")
+	b.sees("Let AS4200000002 announce 10.2.0.0/24", "Your signature")
 	b.isAt("Review")
 	r.shows(t, "10.2.0.0/24", "AS4200000002", false)
 	b.inspect("review-route")
@@ -57,7 +57,7 @@ func TestAMemberEditsRecordsAndRoutes(t *testing.T) {
 	b.sees(hostileShown)
 	b.press("Add a route")
 	b.inspect("numbers")
-	b.press("Edit *")
+	b.press("Edit assignment 10.2.0.0/28")
 	if got := b.value("descr"); got != hostile {
 		t.Errorf("the editor has %q, and the registry %q", got, hostile)
 	}
@@ -75,7 +75,7 @@ func TestAMemberEditsRecordsAndRoutes(t *testing.T) {
 	b.inspect("history-hostile")
 
 	manage()
-	b.press("Delete *")
+	b.press("Delete assignment 10.2.0.0/28")
 	b.sees("What would be lost")
 	b.signs()
 	manage()
@@ -103,7 +103,7 @@ func TestAMemberManagesItsContacts(t *testing.T) {
 	b.inspect("contact-roles")
 	b.press("Grant transfer")
 	b.signs()
-	r.shows(t, "SAMPLE-3", "edit, transfer", true)
+	r.shows(t, "SAMPLE-3", key+"  edit,transfer ", true)
 
 	b.press("Go to my holder", "Edit these details")
 	b.fill("descr", "A regional network")

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/routes"
 )
 
@@ -56,15 +57,15 @@ func Of(op entry.Op) string {
 
 // Roles puts a space after each comma in a list of roles.
 func Roles(list string) string {
-	return strings.Join(strings.FieldsFunc(strings.ReplaceAll(list, ", ", ","), func(r rune) bool { return r == ',' }), ", ")
+	return strings.NewReplacer(", ", ", ", ",", ", ").Replace(list)
 }
 
 func ofFields(op *entry.SetFields) string {
-	fields := op.Fields.Map()
-	if _, named := fields[routes.FieldThreshold]; named {
+	written := op.Fields.Map()
+	if _, named := written[routes.FieldThreshold]; named {
 		return "Change how many must sign the routes of " + op.Holder.Short()
 	}
-	if mark, named := fields[entry.FieldCustody]; named && mark == "" && len(fields) == 1 {
+	if mark, named := written[fields.Custody]; named && mark == "" && len(written) == 1 {
 		return "End the registry's custody of " + op.Holder.Short()
 	}
 	return "Change the public details of " + op.Holder.Short()
@@ -93,13 +94,13 @@ func ofRecord(op *entry.RecordOp) string {
 
 // ofRouting is empty if op writes no routing. It names a route only if that is all that op does, so that none can hide behind another.
 func ofRouting(op *entry.RecordOp) string {
-	fields := op.Fields
+	written := op.Fields
 	if op.IsMerge() {
-		fields = fields[len(entry.Fields{}.WithMergeFlag()):]
+		written = written[len(entry.Fields{}.WithMergeFlag()):]
 	}
 	var names []string
 	signed := routes.Data{Numbers: op.Name.Range}
-	for name, value := range fields.All() {
+	for name, value := range written.All() {
 		names = append(names, name)
 		_ = signed.Read(name, value) // a field that does not parse says nothing
 	}

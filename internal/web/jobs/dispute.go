@@ -74,7 +74,7 @@ func (d *Desk) reviewDispute(ctx context.Context, of *draft, signer *sig.PublicK
 		if i >= len(statement.NotMine) {
 			label = "Mine"
 		}
-		effect.add(label, fmt.Sprintf("Entry %d: %s", e.Index, known.says(of.disputed[i])))
+		effect.add(label, fmt.Sprintf("Entry %d: %s\n%s", e.Index, known.headline(of.disputed[i]), known.says(of.disputed[i])))
 	}
 	if statement.Note != "" {
 		effect.add("Note", statement.Note)

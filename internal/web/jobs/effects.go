@@ -12,13 +12,16 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/registry/drafter"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/state"
 )
 
 // An Effect is what one change does.
 type Effect struct {
+	Headline  string             `json:"headline,omitempty"`
 	Says      string             `json:"says"`
+	Change    string             `json:"change,omitempty"`
 	Facts     []Fact             `json:"facts"`
 	Losses    []string           `json:"losses"`
 	Warnings  []string           `json:"warnings"`
@@ -66,7 +69,7 @@ func effectOf(known *holders, change *client.Change, r *client.Review) Effect {
 	if len(r.PagedMembers) > 0 {
 		e.add("Members", strings.Join(r.PagedMembers, " "))
 	}
-	e.add("Change", fmt.Sprintf("%s, drafted after %d entries of the log", r.ID, r.Seen))
+	e.Headline, e.Change = known.headline(change.Change), fmt.Sprintf("Change %s, drafted after %d entries of the log.", r.ID, r.Seen)
 	for _, hash := range r.Documents {
 		e.Documents = append(e.Documents, EnclosedDocument{hash.String(), len(change.Document(hash).Content())})
 	}
@@ -184,14 +187,18 @@ func valuesOf(pieces []map[string]string, name string) []string {
 
 func (e *Effect) addContact(known *holders, op entry.Op) {
 	switch op := op.(type) {
+	case *entry.SetRole:
+		e.add("Key", op.Key.String())
 	case *entry.AddContact:
+		e.add("Key", op.Contact.Key.String())
 		if op.Holder == entry.Pool {
 			e.Warnings = append(e.Warnings, "This makes the key one of the registrar's.")
 		}
 	case *entry.RemoveContact:
+		e.add("Key", op.Key.String())
 		contact := known.get(op.Holder).Contact(op.Key)
 		if contact.Live {
-			e.Losses = append(e.Losses, "This key's roles: "+contact.Roles.Within(contact.Range)+".")
+			e.Losses = append(e.Losses, "This key's roles: "+headline.Roles(contact.Roles.Within(contact.Range))+".")
 		}
 		if details := contact.Details; !details.Hash.IsZero() {
 			e.Warnings = append(e.Warnings, "This contact's personal data stays on file. To erase it: "+drafter.CommandToErase(op.Holder, details))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -13,7 +12,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/custody"
-	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -194,7 +193,7 @@ func (d *Desk) mayBeSigned(ctx context.Context, known *holders, of *draft, key s
 		}
 		for _, id := range change.Op.Parties() {
 			if contact := known.get(id).Contact(key); contact.Live && id != entry.Pool {
-				acts = append(acts, fmt.Sprintf("for %s (%s)", known.name(id), contact.Roles.Within(contact.Range)))
+				acts = append(acts, fmt.Sprintf("for %s (%s)", known.name(id), headline.Roles(contact.Roles.Within(contact.Range))))
 			}
 		}
 	}
@@ -237,24 +236,8 @@ func titleOf(known *holders, of *draft) (kind, title string) {
 		}
 		return "bundle", title
 	}
-	switch op := first.Op.(type) {
-	case *entry.Transfer:
-		return "sale", fmt.Sprintf("Transfer %s from %s to %s", op.Range, known.name(op.From), known.name(op.To))
-	case *entry.Enrol:
-		title = "Enrol a new holder"
-	case *entry.Withdraw:
-		title = "Withdraw a transfer"
-	case *entry.RecordOp:
-		title = "Change the record of " + op.Name.Range.String()
-		if names := maps.Keys(op.Fields.Map()); op.Name.Kind == entry.KindHolding && slices.ContainsFunc(slices.Collect(names), routes.IsField) {
-			title = "Change the routing of " + op.Name.Range.String()
-		}
-	case *entry.SetFields:
-		title = "Change the public fields of " + known.name(op.Holder)
-	case *entry.AddContact, *entry.RemoveContact, *entry.SetRole, *entry.SetThreshold:
-		title = "Change who signs for " + known.name(first.Parties()[0])
-	default:
-		title = "A change for " + known.name(first.Parties()[0])
+	if title = known.headline(first.Change); first.Op.Code() == entry.CodeTransfer {
+		return "sale", title
 	}
 	return "change", title
 }

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -56,15 +57,22 @@ func (h *holders) name(id entry.HolderID) string {
 }
 
 // says is what a change does, with names for its parties.
-func (h *holders) says(change *entry.Change) string {
+func (h *holders) says(change *entry.Change) string { return h.naming(change, change.Op.String()) }
+
+// headline is the gist of says.
+func (h *holders) headline(change *entry.Change) string {
+	return h.naming(change, headline.Of(change.Op))
+}
+
+func (h *holders) naming(change *entry.Change, text string) string {
 	names := map[string]string{}
 	for _, id := range change.Op.Parties() {
 		if _, shared := names[id.Short()]; shared {
-			return change.Op.String()
+			return text
 		}
 		names[id.Short()] = h.name(id)
 	}
-	return withNames(change.Op.String(), names)
+	return withNames(text, names)
 }
 
 // A word of an operation is a quoted value, a field's name with its =, or anything else between blanks and punctuation.

@@ -233,7 +233,11 @@ export interface EnclosedDocument {
 
 /** What one change does. Every change of a draft has one, and all must be shown. */
 export interface Effect {
+  /** The gist of `says`. A dispute has none. */
+  headline?: string;
   says: string;
+  /** The change's id and stamp. */
+  change?: string;
   facts: Fact[];
   /** What would be lost, proven against the registry as it is now. */
   losses: string[];

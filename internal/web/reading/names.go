@@ -71,10 +71,15 @@ func (n names) add(h *state.Holder) {
 		n.handles[short] = handle
 	}
 	for _, contact := range h.Contacts {
-		if known := n.keys[contact.Key]; known != "" { // Anyone can list another's key.
-			n.keys[contact.Key] = known + " and of " + handle
-		} else {
+		// Anyone can list another's key, and the custodian's is in thousands of holders.
+		const many = " and of others"
+		switch known := n.keys[contact.Key]; {
+		case known == "":
 			n.keys[contact.Key] = "a contact of " + handle
+		case strings.Count(known, " and of ") < 2:
+			n.keys[contact.Key] = known + " and of " + handle
+		case !strings.HasSuffix(known, many):
+			n.keys[contact.Key] = known + many
 		}
 	}
 }

@@ -31,7 +31,10 @@ export function disputing(holder, entries, marked) {
     );
     const boxes = Array.from(first, ([key, from]) => ({
       theft: { key, from },
-      ...checkbox([code(key), " was stolen"], { checked: ticked.includes(key), help: `This disowns all that it signed from entry ${from} on.` }),
+      ...checkbox([code(key), " was stolen"], {
+        checked: ticked.includes(key),
+        help: `This disowns all that it signed from entry ${from} on.`,
+      }),
     }));
     suspects = boxes;
     fill(

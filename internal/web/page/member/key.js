@@ -62,7 +62,7 @@ export function secretFields({ key, source }) {
     if ((await call("openKey", given)).key !== key) {
       throw {
         kind: "input",
-        message: `That ${source} has another key than the open one. Choose the right one, or change keys under “My key”.`,
+        message: `That ${source === "passkey" ? source : "file"} is not the open key’s. Choose the right one, or change keys under “My key”.`,
       };
     }
     return given;

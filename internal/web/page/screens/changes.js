@@ -34,7 +34,9 @@ async function start(request, signal) {
   const goOn = () => (fill(place, read()), moveTo(place));
   fill(place, costly ? notice("info", "This is a long read", p(says), row(button("Read it", goOn, { className: "primary" }))) : read());
   const since = request.everything || !confirmed ? "All that ever concerned it" : ["Since you confirmed, on ", moment(confirmed)];
-  const other = request.everything ? buttonLink("Show only what is new", "changes") : buttonLink("Show everything", "changes", { all: "1" });
+  const other = request.everything
+    ? buttonLink("Show only what is new", "changes")
+    : buttonLink("Show everything", "changes", { all: "1" });
   return [subject(holder.name, since, confirmed && other), place];
 }
 

@@ -5,7 +5,7 @@ import { draftButtons, draftForm, keyNeeded } from "../member/drafting.js";
 import { fieldsEditor } from "../member/fields.js";
 import { holderChooser, lookUpMine, myHolder } from "../member/holder.js";
 import { openKey } from "../member/key.js";
-import { badge, card, code, folded, heading, hint, notice, p, row, subject, table } from "../ui/blocks.js";
+import { badge, capital, card, code, folded, heading, hint, notice, p, quoted, row, subject, table } from "../ui/blocks.js";
 import { button, oneOf, textField } from "../ui/forms.js";
 import { buttonLink, link, redraw } from "../ui/links.js";
 import { later } from "../ui/work.js";
@@ -24,7 +24,7 @@ export const mine = (parameter, signal) => {
     const page = parameter("page");
     return [
       await ownWarnings(answer.warnings),
-      subject(holder.party.name, answer.summary, buttonLink("What has changed", "changes")),
+      subject(holder.party.name, ["Handle ", quoted(holder.party.handle)], buttonLink("What has changed", "changes")),
       standing(holder),
       numbersCard(page ? await call("lookup", { query: page }, { signal }) : answer),
       contactsCard(holder),
@@ -63,7 +63,7 @@ function standing({ party, custodial, contacts = [] }) {
 function numbersCard({ holdings = [], next }) {
   const rows = holdings.map(({ numbers, origin }) => [
     code(numbers),
-    origin,
+    capital(origin),
     row(buttonLink("Manage", "numbers", { q: numbers }, numbers), buttonLink("Sell", "sale", { numbers }, numbers)),
   ]);
   return card(

@@ -2,7 +2,7 @@
 
 import { call } from "../bridge.js";
 import { draftButtons, draftForm, keyNeeded } from "../member/drafting.js";
-import { card, code, folded, heading, hint, list, row, table } from "../ui/blocks.js";
+import { capital, card, code, folded, heading, hint, list, row, table } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
 import { textField } from "../ui/forms.js";
 import { buttonLink } from "../ui/links.js";
@@ -73,7 +73,7 @@ function recordsCard(records, within, query) {
     return el(
       "div",
       "item",
-      el("h3", "", title),
+      el("h3", "", capital(title)),
       fieldsView(fields),
       row(
         buttonLink("Edit", "record", { in: query, title }, title),

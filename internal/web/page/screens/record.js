@@ -3,7 +3,7 @@
 import { call } from "../bridge.js";
 import { draftForm, keyNeeded } from "../member/drafting.js";
 import { fieldsEditor } from "../member/fields.js";
-import { card, heading } from "../ui/blocks.js";
+import { capital, card, heading } from "../ui/blocks.js";
 import { oneOf, textField } from "../ui/forms.js";
 import { later } from "../ui/work.js";
 
@@ -48,7 +48,7 @@ async function edit(query, title, signal) {
   const { range, holding, at, fields } = found;
   const editor = fieldsEditor(fields, offered);
   return card(
-    title,
+    capital(title),
     draftForm(
       "Review the record",
       (asked) => call("draftRecord", { ...asked, action: "edit", range, holding, at, fields: editor.changed() }),

@@ -6,9 +6,9 @@ import { passOn, submit } from "../member/finishing.js";
 import { keyChooser, openKey, secretFields } from "../member/key.js";
 import { card, code, folded, heading, hint, notice, p } from "../ui/blocks.js";
 import { el, fill, moveTo } from "../ui/dom.js";
-import { action, form } from "../ui/forms.js";
+import { action, button, form } from "../ui/forms.js";
 import { go, redraw } from "../ui/links.js";
-import { later } from "../ui/work.js";
+import { failure, later } from "../ui/work.js";
 import { effectsView, signaturesView } from "../views/review.js";
 
 /** @import { Content } from "../ui/dom.js" */
@@ -80,7 +80,15 @@ async function nextStep(desk, review, open) {
 function signing({ draft, show, signed }, { kind, signerNote }, open) {
   const { fields, secret } = secretFields(open);
   const act = async () => {
-    const now = await call("sign", { draft, secret: await secret() });
+    const request = { draft, secret: await secret() };
+    /** @type {Review} */
+    let now;
+    try {
+      now = await call("sign", request);
+    } catch (error) {
+      // The registry may have changed what the draft does.
+      return [failure(error), button("Review it again", redraw)];
+    }
     signed(now);
     if (isReady(now)) return submit(draft, show);
     show([
@@ -88,6 +96,7 @@ function signing({ draft, show, signed }, { kind, signerNote }, open) {
       await passOn(draft, "Pass it on"),
       withdrawal(draft, now),
     ]);
+    return null;
   };
   return card(
     "Your signature",

@@ -54,6 +54,14 @@ export function hint(...content) {
 }
 
 /**
+ * Begins a phrase of the Go client with a capital, unless it begins with a key, a range or the like.
+ * @param {string} text
+ */
+export function capital(text) {
+  return text.replace(/^[a-z](?=[a-z]*[ ,])/, (c) => c.toUpperCase());
+}
+
+/**
  * Numbers, keys and digests.
  * @param {string} text
  */

@@ -1,6 +1,6 @@
 // Shows that something is under way, and how it failed.
 
-import { notice, p } from "./blocks.js";
+import { capital, notice, p } from "./blocks.js";
 import { announce, el, fill, moveTo } from "./dom.js";
 
 /** @import { Content } from "./dom.js" */
@@ -34,7 +34,7 @@ export function failure(error) {
  * @param {string} text
  */
 export function sentence(text) {
-  return text.replace(/^[a-z](?=[a-z]*[ ,])/, (c) => c.toUpperCase()).replace(/[^.?!:]$/, "$&.");
+  return capital(text).replace(/[^.?!:]$/, "$&.");
 }
 
 /** @param {string} doing */

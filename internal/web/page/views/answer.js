@@ -1,6 +1,6 @@
 // Draws the parts of a lookup's answer.
 
-import { badge, card, code, facts, hint, list, quoted, table } from "../ui/blocks.js";
+import { badge, capital, card, code, facts, hint, list, quoted, table } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
 import { link } from "../ui/links.js";
 
@@ -29,7 +29,7 @@ function holderView({ party, fields, origin, custodial, signing, contacts }) {
       ["Holder: ", partyLink(party)],
       custodial && el("p", "", badge("plain", "Not yet claimed by its member")),
       fieldsView(fields),
-      hint(origin),
+      hint(capital(origin)),
     ),
     contacts &&
       card(
@@ -37,22 +37,30 @@ function holderView({ party, fields, origin, custodial, signing, contacts }) {
         signing && hint(signing),
         table(
           ["Key", "Roles", "Source"],
-          contacts.map(({ key, roles, origin }) => [code(key), roles, origin]),
+          contacts.map(({ key, roles, origin }) => [code(key), roles, capital(origin)]),
         ),
       ),
   ];
 }
 
-/** @param {Holding[]} holdings */
-function holdingsView(holdings) {
-  const rows = holdings.map(({ numbers, holder, origin }) => [numbersLink(numbers), partyLink(holder), origin]);
-  return card("Holdings", table(["Numbers", "Holder", "Source"], rows));
+/**
+ * @param {Holding[]} holdings
+ * @param {Party} [known] the holder that the answer shows already
+ */
+function holdingsView(holdings, known) {
+  const others = holdings.some(({ holder }) => holder.id !== known?.id);
+  const rows = holdings.map(({ numbers, holder, origin }) => [
+    numbersLink(numbers),
+    capital(origin),
+    ...(others ? [partyLink(holder)] : []),
+  ]);
+  return card("Holdings", table(["Numbers", "Source", ...(others ? ["Holder"] : [])], rows));
 }
 
 /** @param {RegisteredRecord[]} records */
 function recordsView(records) {
   const view = (/** @type {RegisteredRecord} */ { title, fields, origin }) =>
-    el("div", "item", el("h3", "", title), fieldsView(fields), hint(origin));
+    el("div", "item", el("h3", "", capital(title)), fieldsView(fields), hint(capital(origin)));
   return card("Records", records.map(view));
 }
 
@@ -77,7 +85,7 @@ function setsView(sets) {
       "item",
       el("h3", "", link(code(name), "lookup", { q: query })),
       members && el("p", "", code(members.join(" "))),
-      hint(origin),
+      hint(capital(origin)),
     );
   return card("AS sets", sets.map(view));
 }
@@ -89,7 +97,7 @@ function setsView(sets) {
 export function answerView({ holder, holdings, records, routing, sets }) {
   return [
     holder && holderView(holder),
-    holdings && holdingsView(holdings),
+    holdings && holdingsView(holdings, holder?.party),
     routing && routingView(routing),
     records && recordsView(records),
     sets && setsView(sets),

@@ -1,6 +1,6 @@
 // Draws logged changes, newest first.
 
-import { badge, code, hint, list, quoted } from "../ui/blocks.js";
+import { badge, capital, code, hint, list, p, quoted } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
 import { moment } from "./time.js";
 
@@ -10,7 +10,7 @@ import { moment } from "./time.js";
 /** @param {Entry["level"]} level */
 function mark(level) {
   if (level === "attention") return badge("warning", "Check this");
-  if (level === "alarm") return badge("danger", "Not shown to be yours");
+  if (level === "alarm") return badge("danger", "Not shown to be the holder’s");
   return level === "undone" && badge("info", "Undone by a recovery");
 }
 
@@ -24,9 +24,14 @@ export function entriesView(entries, control) {
       "li",
       `level-${entry.level}`,
       el("div", "row", hint(el("strong", "", `Entry ${entry.index}`), entry.when && [" · ", moment(entry.when)]), mark(entry.level)),
-      el("p", "says", entry.says),
+      entry.headline ? el("p", "headline", entry.headline) : el("p", "says", capital(entry.says)),
       list(entry.notes ?? []),
-      entry.signers?.map(({ key, name }) => hint("Signed by ", name && [quoted(name), " "], code(key))),
+      el(
+        "div",
+        "exact",
+        entry.headline && el("p", "says", capital(entry.says)),
+        entry.signers?.map(({ key, name }) => p("Signed by ", name && [quoted(name), ", "], code(key))),
+      ),
       control?.(entry),
     ),
   );

@@ -1,7 +1,7 @@
 // Draws what a draft does, and who has signed it.
 
 import { call } from "../bridge.js";
-import { badge, card, code, facts, hint, list, notice, quoted } from "../ui/blocks.js";
+import { badge, capital, card, code, facts, hint, list, notice, p, quoted } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
 import { save } from "../ui/files.js";
 import { action } from "../ui/forms.js";
@@ -32,11 +32,12 @@ export function effectsView(draft, { title, effects }) {
     el(
       "div",
       "item",
-      el("p", "says lead", effect.says),
+      effect.headline ? effect.headline !== title && el("h3", "", effect.headline) : el("p", "says", effect.says),
       facts(effect.facts.map(({ label, value }) => [label, quoted(value)])),
       effect.losses.length > 0 && notice("danger", "What would be lost", list(effect.losses)),
       effect.warnings.length > 0 && notice("warning", "Before you sign", list(effect.warnings)),
       effect.documents.map((document, i) => documentView(draft, document, i)),
+      effect.headline && el("div", "exact", el("p", "says", el("strong", "", "Exactly: "), effect.says), effect.change && p(effect.change)),
     );
   return card(title, effects.map(view));
 }
@@ -44,7 +45,7 @@ export function effectsView(draft, { title, effects }) {
 /** @param {Review} review */
 export function signaturesView({ signed, missing }) {
   const items = [
-    signed.map(({ key, is }) => el("li", "", badge("good", "Signed"), el("div", "", is, hint(code(key))))),
+    signed.map(({ key, is }) => el("li", "", badge("good", "Signed"), el("div", "", capital(is), hint(code(key))))),
     missing.map((who) => el("li", "", badge("plain", "Needed"), el("div", "", who))),
   ];
   return signed.length + missing.length > 0 && card("Signatures", el("ul", "signatures", items));
