@@ -83,7 +83,7 @@ func TestAFollowerNeverServesARobbery(t *testing.T) {
 		s.await(n, "serving the certificate and the verdicts", func(api.Status) bool {
 			return isServed(n.URL+"/certificates/2") && isServed(n.URL+api.PathHistory+"?q="+address)
 		})
-		s.awaitFeed(n, stolen.Handle, "UNDONE: transfer "+stolen.Range.String()+" from "+stolen.Handle+" to "+loot.Thief, "ALARM")
+		s.awaitFeed(n, stolen.Handle, "UNDONE: Transfer "+stolen.Range.String()+" from "+stolen.Handle+" to "+loot.Thief, "ALARM")
 	}
 	if log := string(site.Must(os.ReadFile(s.first.Log))); strings.Count(log, "checking the whole log") != 1 {
 		t.Errorf("the legitimate state was not the recovered one:\n%s", log)

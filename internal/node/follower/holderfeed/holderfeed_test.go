@@ -137,7 +137,7 @@ func TestAFeedHasNamesAndTheValuesBeforeAndAfter(t *testing.T) {
 
 	s.edit("10.1.1.0/24", "netname", "CITY")
 	s.edit("10.1.1.0/24", "netname", "CAPITAL") // in the same step
-	s.expectNewest("alpha.atom", "for ALPHA", "netname of assignment 10.1.1.0/24 | CITY | CAPITAL",
+	s.expectNewest("alpha.atom", "Edit the assignment 10.1.1.0/24\n", "for ALPHA", "netname of assignment 10.1.1.0/24 | CITY | CAPITAL",
 		fmt.Sprintf("Signed by %s (now a contact of ALPHA)", trusttest.Key("ALPHA").Public()))
 
 	added := trusttest.Key("added").Public()

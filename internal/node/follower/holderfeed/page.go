@@ -92,9 +92,8 @@ func (p *page) id(key string) string {
 }
 
 func (p *page) entry(e event) *atom.Entry {
-	title, _, _ := strings.Cut(e.title, "\n")
 	return &atom.Entry{
-		ID: p.id(e.key), Updated: atom.Time(e.at.UTC()), Title: printable.Text(chronicle.Shorten(title, longestTitle)),
+		ID: p.id(e.key), Updated: atom.Time(e.at.UTC()), Title: printable.Text(chronicle.Shorten(e.title, longestTitle)),
 		Content: &atom.Text{Type: "html", Body: e.html()},
 	}
 }
@@ -108,7 +107,8 @@ func (p *page) timeOr(at time.Time, known bool) time.Time {
 
 func (p *page) change(item history.Item) event {
 	note, isNoted := p.notes.Note(item.Index, item.ID)
-	e := event{key: fmt.Sprint(item.Index, item.ID), title: p.says(item, note.Handles), isKnown: isNoted}
+	title, full := p.says(item, note.Handles)
+	e := event{key: fmt.Sprint(item.Index, item.ID), title: title, isKnown: isNoted}
 	e.values = slices.DeleteFunc(slices.Clone(note.Values), func(v chronicle.Value) bool { return v.Only != "" && v.Only != p.holder.ID.Short() })
 	if e.at = time.Unix(note.Seen, 0); !isNoted {
 		e.at = p.timeOr(p.notes.LoggedBy(item.Index))
@@ -116,7 +116,7 @@ func (p *page) change(item history.Item) event {
 	if item.Change != nil && !isNoted {
 		e.values = written(item.Change.Op)
 	}
-	e.lines = []string{fmt.Sprintf("Entry %d: %s", item.Index, chronicle.Shorten(e.title, longestLine))}
+	e.lines = []string{fmt.Sprintf("Entry %d: %s", item.Index, chronicle.Shorten(full, longestLine))}
 	if v := item.Verdict; v != nil {
 		// It is news, even to a reader who has seen the change.
 		recovery := history.LatestRecovery(p.view.Chain, p.view.Epoch).Epoch

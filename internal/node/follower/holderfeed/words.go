@@ -10,19 +10,20 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/printable"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/sig"
 )
 
 const longestTitle, longestLine = 200, 2 << 10
 
-// says tells what a change is, with handles for ids. then are its parties' handles of that day, if they are known.
-func (p *page) says(item history.Item, then []string) string {
+// says tells what a change is, in short and in full, with handles for ids. then are its parties' handles of that day, if they are known.
+func (p *page) says(item history.Item, then []string) (short, full string) {
 	if item.Change == nil {
-		return strings.ReplaceAll(item.Says, p.holder.ID.Short(), p.holder.Handle)
+		return "Imported at the founding", strings.ReplaceAll(item.Says, p.holder.ID.Short(), p.holder.Handle)
 	}
-	if bind, isBind := item.Change.Op.(*entry.BindKeys); isBind { // Others' keys would bury the holder's.
-		own := slices.DeleteFunc(slices.Clone(bind.Bindings), func(b entry.Binding) bool { return b.Holder != p.holder.ID })
-		item.Says = (&entry.BindKeys{Bindings: own}).String()
+	op := item.Change.Op
+	if bind, isBind := op.(*entry.BindKeys); isBind { // Others' keys would bury the holder's.
+		op = &entry.BindKeys{Bindings: slices.DeleteFunc(slices.Clone(bind.Bindings), func(b entry.Binding) bool { return b.Holder != p.holder.ID })}
 	}
 	var pairs []string
 	for i, party := range item.Change.Op.Parties() {
@@ -33,7 +34,8 @@ func (p *page) says(item history.Item, then []string) string {
 		}
 		pairs = append(pairs, party.Short(), cmp.Or(handle, party.Short()))
 	}
-	return strings.NewReplacer(pairs...).Replace(item.Says)
+	names := strings.NewReplacer(pairs...)
+	return names.Replace(headline.Of(op)), names.Replace(op.String())
 }
 
 // whose says for which of a change's parties a key acts today.
