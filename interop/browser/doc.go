@@ -4,7 +4,7 @@
 // They wait for what the page shows, never for a time. Any error in the browser's console fails them,
 // and so does a breach of the content policy.
 //
-// To look at every screen, at a desk and on a phone, in both schemes:
+// To see every screen, light at a desk and dark on a phone, and to renew the manual's picture:
 //
-//	make lint-page && go test -C interop ./browser -screenshots DIR
+//	make lint-page && go test -C interop ./browser -screenshots /tmp/screens && cp /tmp/screens/page.png docs/
 package browser

@@ -23,7 +23,7 @@ type display struct {
 }
 
 var (
-	desk  = display{"desk", 1100, 720, "light"}
+	desk  = display{"desk", 1100, 864, "light"}
 	phone = display{"phone", 360, 740, "dark"}
 )
 
@@ -49,11 +49,17 @@ func (b *tab) inspect(name string) {
 		for _, fault := range evaluate[[]string](b, "driver.faults()") {
 			b.t.Errorf("%s, on the %s: %s", name, d.name, fault)
 		}
-		if *screenshots != "" {
-			picture, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-			must(b.t, err)
-			must(b.t, os.MkdirAll(*screenshots, 0o755))
-			must(b.t, os.WriteFile(filepath.Join(*screenshots, name+"-"+d.name+".png"), picture, 0o644))
-		}
+		b.screenshot(name+"-"+d.name, chromedp.FullScreenshot(100))
 	}
+}
+
+func (b *tab) screenshot(name string, take chromedp.Action[[]byte]) {
+	b.t.Helper()
+	if *screenshots == "" {
+		return
+	}
+	picture, err := chromedp.Run(b.ctx, take)
+	must(b.t, err)
+	must(b.t, os.MkdirAll(*screenshots, 0o755))
+	must(b.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
 }

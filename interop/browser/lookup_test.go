@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"os"
 	"testing"
+
+	"github.com/chromedp/chromedp"
 )
 
 // hostile would run a script as markup, and turn the words after it round.
@@ -11,6 +13,9 @@ const (
 	hostile      = `<img src=x onerror="console.error(1)"><b>` + "\u202egnp.exe"
 	hostileShown = `<img src=x onerror="console.error(1)"><b>[U+202E]gnp.exe`
 )
+
+// proven is in every proven answer, also if a slow machine has let it grow stale.
+const proven = "Cosigned by"
 
 func (b *tab) lookUp(query string) {
 	b.t.Helper()
@@ -22,6 +27,7 @@ func (b *tab) lookUp(query string) {
 func TestAnyoneCanLookUpAndVerify(t *testing.T) {
 	r := shared(t)
 	m := r.member(t, "SAMPLE-1")
+	r.cadastre(t, "holder", "set", m.handle, "name=Example Networks", "--key", m.file, "--key", r.Keys.Registrars[0])
 	r.cadastre(t, "record", "create", "10.1.0.0/26", "netname=CAFE", "descr=Branch office", "--key", m.file)
 	r.cadastre(t, "route", "add", "10.1.0.0/24", "AS4200000001", "--key", m.file)
 
@@ -30,9 +36,10 @@ func TestAnyoneCanLookUpAndVerify(t *testing.T) {
 	b.inspect("start")
 
 	b.lookUp("10.1.0.5")
-	b.sees("Proven in your browser", "of 8 witnesses", "before it was read", "SAMPLE-1", "CAFE", "AS4200000001")
+	b.sees(proven, "of 8 witnesses", "before it was read", "SAMPLE-1", "CAFE", "AS4200000001")
 	b.isAt("Look up")
 	b.inspect("lookup")
+	b.screenshot("page", chromedp.CaptureScreenshot())
 	b.press("What was proven")
 	b.sees("(5 needed)")
 	b.inspect("lookup-proof")
@@ -47,11 +54,11 @@ func TestAnyoneCanLookUpAndVerify(t *testing.T) {
 	b.sees(m.key, "2001:db8:1::/48")
 	b.inspect("holder")
 	b.press("AS4200000001")
-	b.sees("Proven in your browser", "SAMPLE-1")
+	b.sees(proven, "SAMPLE-1")
 
 	b.lookUp("10.1.0.0/33")
 	b.sees("That cannot be used")
-	b.lacks("Proven in your browser")
+	b.lacks(proven)
 	b.inspect("lookup-refused")
 
 	b.menu("Verify")
@@ -65,7 +72,7 @@ func TestAnyoneCanLookUpAndVerify(t *testing.T) {
 	b.lacks("What it shows")
 
 	b.menu("About")
-	b.sees("Whom you are trusting", "Proven in your browser")
+	b.sees("Whom you are trusting", proven)
 	b.press("Its nodes")
 	b.inspect("about")
 

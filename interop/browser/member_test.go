@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -43,11 +44,13 @@ func TestAMemberEditsRecordsAndRoutes(t *testing.T) {
 
 	manage()
 	b.press("Add a record")
-	b.fill("Numbers", "10.3.0.0/28")
+	b.fill("Numbers", "10.2.0.0/28")
 	b.fill("netname", "CAFE")
 	b.fill("descr", hostile)
+	b.press("Add another field")
+	b.fill("Field’s name", "city")
+	b.fill("Value", "Durban")
 	b.inspect("record")
-	b.fill("Numbers", "10.2.0.0/28")
 	b.press("Review the record")
 	b.sees("CAFE", "<img src=x")
 	b.inspect("review-record")
@@ -66,6 +69,7 @@ func TestAMemberEditsRecordsAndRoutes(t *testing.T) {
 	b.sees("BISTRO")
 	b.signs()
 	r.shows(t, "10.2.0.0/28", "BISTRO", true)
+	r.shows(t, "10.2.0.0/28", "Durban", true)
 
 	b.lookUp("10.2.0.1")
 	b.sees(hostileShown)
@@ -90,7 +94,9 @@ func TestAMemberManagesItsContacts(t *testing.T) {
 	b := r.at(t, r.member(t, "SAMPLE-3"))
 	_, colleague, err := r.NewKey("colleague")
 	must(t, err)
-	key := colleague.Public().String()
+	_, script, err := r.NewKey("script")
+	must(t, err)
+	key, scriptKey := colleague.Public().String(), script.Public().String()
 
 	b.press("Add a contact")
 	b.fill("Public key", key)
@@ -111,15 +117,50 @@ func TestAMemberManagesItsContacts(t *testing.T) {
 	b.signs()
 	r.shows(t, "SAMPLE-3", "A regional network", true)
 
-	b.press("Go to my holder", "Remove "+key)
-	b.sees("What would be lost")
-	b.inspect("review-removal")
-	b.signs()
-	r.shows(t, "SAMPLE-3", key, false)
-
 	b.press("Go to my holder", "Change how many must sign")
 	b.fill("Signatures needed", "many")
 	b.press("Review the threshold")
 	b.sees("That cannot be used")
 	b.inspect("mine-threshold")
+	b.fill("Signatures needed", "2")
+	b.press("Review the threshold")
+	b.signs()
+	r.shows(t, "SAMPLE-3", "2 for a transfer", true)
+
+	b.press("Go to my holder", "Add a contact")
+	b.fill("Public key", scriptKey)
+	b.tick("edit")
+	b.fill("Only for these numbers", "10.3.0.0/26")
+	b.press("Review the contact")
+	b.sees("only in 10.3.0.0/26")
+	b.signs()
+	r.shows(t, "SAMPLE-3", scriptKey, true)
+	b.press("Go to my holder", "Remove "+scriptKey)
+	b.sees("What would be lost")
+	b.inspect("review-removal")
+	b.signs()
+	r.shows(t, "SAMPLE-3", scriptKey, false)
+}
+
+func TestALongListOfRecordsIsPagedAndNarrowed(t *testing.T) {
+	r := shared(t)
+	m := r.member(t, "SAMPLE-11")
+	rows := "range,netname\n"
+	for i := range 1100 {
+		rows += fmt.Sprintf("2001:db8:b:%x::/64,NET-%d-END\n", i, i)
+	}
+	r.cadastre(t, "record", "sync", m.handle, writeFile(t, "customers.csv", []byte(rows)), "--key", m.file)
+
+	b := r.at(t, m)
+	b.press("Manage 2001:db8:b::/48")
+	b.sees("NET-0-END")
+	b.press("Next page")
+	b.lacks("NET-0-END")
+	evaluate[any](b, "history.back()")
+	b.sees("NET-0-END")
+	b.fill("Show only these numbers", "2001:db8:b:400::/56")
+	b.press("Show", "Edit assignment 2001:db8:b:44b::/64")
+	if got := b.value("netname"); got != "NET-1099-END" {
+		t.Errorf("the editor has the record %s", got)
+	}
 }

@@ -57,7 +57,16 @@ func TestAWithdrawnSaleCannotBeApproved(t *testing.T) {
 
 	late := r.visit(t, link)
 	late.choose("Choose a key file", buyer.file)
-	late.sees("withdr")
-	late.inspect("review-withdrawn")
+	late.sees("withdraws this transfer")
+	late.press("Sign")
+	link = late.value("Link")
+	late.menu("My key")
+	late.press("Close this key")
+	late.openKeyFile(r.Keys.Registrars[0])
+	late.menu("Sign")
+	late.fill("Link to a draft", link)
+	late.press("Open the link", "Sign")
+	late.isAt("Refused")
+	late.inspect("refused")
 	r.shows(t, "AS4200000007", "SAMPLE-7", true)
 }

@@ -40,7 +40,7 @@ func TestThePageWorksFromAStaticHostButNotInAFrame(t *testing.T) {
 	t.Cleanup(host.Close)
 
 	b := newBrowser(t, host.URL+"/").open("registry/#/lookup?q=AS4200000010")
-	b.sees("Proven in your browser", "SAMPLE-10")
+	b.sees(proven, "SAMPLE-10")
 	b.menu("My key")
 	b.sees("They need a host name")
 

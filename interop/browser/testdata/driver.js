@@ -11,7 +11,8 @@ globalThis.driver = (() => {
     if (drawn !== location.hash || !document.querySelector("h1")) return "the screen is not drawn yet";
     return document.querySelector("[aria-busy]") ? "the page is busy" : "";
   };
-  const shows = (text) => tidy(document.body.innerText).includes(tidy(text));
+  // What was last said to a screen reader is left out.
+  const shows = (text) => [...document.querySelectorAll("header, main, footer")].some((part) => tidy(part.innerText).includes(tidy(text)));
   // A name that ends in * stands for all that begin so.
   const matches = (name, wanted) => (wanted.endsWith("*") ? name.startsWith(wanted.slice(0, -1)) : name === wanted);
 

@@ -7,6 +7,7 @@ import { action, button, copyable } from "../ui/forms.js";
 import { buttonLink } from "../ui/links.js";
 import { failure, sentence } from "../ui/work.js";
 import { questionView } from "./drafting.js";
+import { myHolder } from "./holder.js";
 
 /** @import { Content } from "../ui/dom.js" */
 /** @import { Tone } from "../ui/blocks.js" */
@@ -39,7 +40,7 @@ export async function submit(draft, show, answers = []) {
         receipts.map(({ name, data }, i) =>
           button(receipts.length > 1 ? `Save receipt ${i + 1}` : "Save the receipt", () => save(name, data)),
         ),
-        outcome in outcomes && buttonLink("Go to my holder", "mine"),
+        outcome in outcomes && myHolder.get() && buttonLink("Go to my holder", "mine"),
       ),
     ]);
   } catch (error) {

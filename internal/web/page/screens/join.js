@@ -19,7 +19,7 @@ function claim(value) {
   const handle = textField("Handle of the holder", { value, required: true });
   return card(
     "Claim a holder",
-    hint("For an organisation that the registry already lists, and still looks after. From then on, only your keys change it."),
+    hint("For an organisation that the registry already lists, and whose data its staff still keep. From then on, you do."),
     draftForm("Review the claim", (asked) => call("draftClaim", { ...asked, holder: handle.control.value }), handle.node),
   );
 }

@@ -24,7 +24,11 @@ export const mine = (parameter, signal) => {
     const page = parameter("page");
     return [
       await ownWarnings(answer.warnings),
-      subject(holder.party.name, ["Handle ", quoted(holder.party.handle)], buttonLink("What has changed", "changes")),
+      subject(
+        holder.party.name,
+        holder.party.name !== holder.party.handle && quoted(holder.party.handle),
+        buttonLink("What has changed", "changes"),
+      ),
       standing(holder),
       numbersCard(page ? await call("lookup", { query: page }, { signal }) : answer),
       contactsCard(holder),

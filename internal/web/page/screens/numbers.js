@@ -4,8 +4,8 @@ import { call } from "../bridge.js";
 import { draftButtons, draftForm, keyNeeded } from "../member/drafting.js";
 import { capital, card, code, folded, heading, hint, list, row, table } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
-import { textField } from "../ui/forms.js";
-import { buttonLink } from "../ui/links.js";
+import { form, textField } from "../ui/forms.js";
+import { buttonLink, go } from "../ui/links.js";
 import { later } from "../ui/work.js";
 import { fieldsView } from "../views/answer.js";
 import { proofView } from "../views/proof.js";
@@ -21,14 +21,19 @@ export const numbers = (parameter, signal) => {
     const { routing = [], records = [], next, proof, warnings } = await call("lookup", { query }, { signal });
     return [
       await ownWarnings(warnings),
-      routesCard(routing),
+      !range.startsWith("AS") && routesCard(routing),
       recordsCard(records, range, query),
-      next && buttonLink("Next page", "numbers", { q: range, page: next }),
+      next && [buttonLink("Next page", "numbers", { q: range, page: next }), narrowing()],
       proofView(proof),
     ];
   };
   return [heading("Routes and records", ["Within ", code(range)]), keyNeeded(), later("Looking the numbers up", draw)];
 };
+
+function narrowing() {
+  const part = textField("Show only these numbers", { required: true });
+  return form({ submit: "Show", doing: "Looking", act: () => go("numbers", { q: part.control.value }) }, part.node);
+}
 
 /** @param {Routing[]} routing */
 function routesCard(routing) {

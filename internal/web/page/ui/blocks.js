@@ -22,7 +22,7 @@ export function heading(title, purpose) {
  * @param {Content[]} ways
  */
 export function subject(title, says, ...ways) {
-  return el("div", "summary", el("div", "", el("h2", "", quoted(title)), p(says)), row(...ways));
+  return el("div", "summary", el("div", "", el("h2", "", quoted(title)), says && p(says)), row(...ways));
 }
 
 /**
