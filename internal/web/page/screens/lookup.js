@@ -31,7 +31,7 @@ function searchForm(value) {
     value,
     required: true,
     ariaLabel: "Numbers or holder",
-    placeholder: "Address, AS number or holder",
+    placeholder: "Numbers or holder",
     autocapitalize: "off",
     spellcheck: false,
   });

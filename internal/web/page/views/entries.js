@@ -1,6 +1,6 @@
 // Draws logged changes, newest first.
 
-import { badge, capital, code, hint, list, p, quoted } from "../ui/blocks.js";
+import { badge, capital, code, folded, hint, list, p, quoted } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
 import { moment } from "./time.js";
 
@@ -12,6 +12,15 @@ function mark(level) {
   if (level === "attention") return badge("warning", "Check this");
   if (level === "alarm") return badge("danger", "Not shown to be the holder’s");
   return level === "undone" && badge("info", "Undone by a recovery");
+}
+
+/**
+ * An order for a thousand holders would bury the entries around it.
+ * @param {string} says
+ */
+function exactly(says) {
+  const text = el("p", "says", capital(says));
+  return says.length > 600 ? folded("All that it says", text) : text;
 }
 
 /**
@@ -29,7 +38,7 @@ export function entriesView(entries, control) {
       el(
         "div",
         "exact",
-        entry.headline && el("p", "says", capital(entry.says)),
+        entry.headline && exactly(entry.says),
         entry.signers?.map(({ key, name }) => p("Signed by ", name && [quoted(name), ", "], code(key))),
       ),
       control?.(entry),
