@@ -71,10 +71,10 @@ func benchIncidentCommand() *cobra.Command {
 	flags.IntVar(&f.board.Updates, "updates", 200, "how many updates members send each second until the fence")
 	flags.StringVar(&f.spareLink, "spare-link", "", "have a trustee vanish after the fence, and an empty spare start on this `MBIT@ROUND-TRIP`")
 	flags.BoolVar(&f.board.RulingFromStart, "ruling-from-start", false, "have the ruling reach the first entry, so that no base is of use")
-	flags.StringVar(&f.Order, "order", rehearsal.CheckFirst, "the order of work: check-first, as in the manual, or fence-first, in which trustees and replicas start late, as up to release 0.8.0")
+	flags.BoolVar(&f.ByFiles, "by-files", false, "people carry files in place of the mailbox, as releases up to 0.16.0 need")
 	flags.IntVar(&f.Replicas, "replicas", 1, "how many new replicas start; each goes on to copy the log")
 	flags.DurationVar(&f.WatchLimit, "watch-limit", 3*time.Minute, "stop the member's watch after this long; 0 for never")
-	flags.StringVar(&f.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's")
+	flags.StringVar(&f.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's, with --by-files")
 	flags.StringVar(&f.operatorMachine, "operator-machine", "8:32", "the operator's `CORES:GIB[:DISK]`, where DISK, such as 2GB, bounds its copy of the log")
 	flags.StringVar(&f.trusteeMachine, "trustee-machine", "4:12", "each trustee's `CORES:GIB[:DISK]`")
 	flags.StringVar(&f.memberMachine, "member-machine", "2:1", "the member's `CORES:GIB`")
@@ -161,7 +161,7 @@ func describeIncident(w io.Writer, r *rehearsal.IncidentResult) {
 			float64(p.PulledAfterFence)/mb, p.PeakMemory>>20, p.MemoryLimit>>20, p.PeakDisk/mb, p.CPUSeconds)
 	}
 	_ = table.Flush()
-	fmt.Fprintf(w, "\nOf %d verdicts, %d are wrong.\n", r.Quarantined, r.WrongVerdicts)
+	fmt.Fprintf(w, "\nOf %d verdicts, %d are wrong. People carried %d files.\n", r.Quarantined, r.WrongVerdicts, r.FilesCarried)
 	if r.WatchGivenUp {
 		fmt.Fprintln(w, "The member's watch was stopped unfinished, so it needs more than it pulled.")
 	}

@@ -31,14 +31,17 @@ func (s *story) recover() error {
 	if err := errors.Join(errLog, errRegistrar); err != nil {
 		return err
 	}
-	args := []string{"recover", "--trust", c.Trust, "--dir", s.recoveryDir(), "--log-key", logKeyFile, "--pool-key", registrar.Public().String()}
+	args := []string{"recover", "--wait", "--document-key", c.Keys.Operator, "--trust", c.Trust, "--dir", s.recoveryDir(), "--log-key", logKeyFile, "--pool-key", registrar.Public().String()}
 	for _, source := range append(s.replicaDirs(), s.path("backup")) {
 		args = append(args, "--source", source)
 	}
-	if err := s.haveSigned(args); err != nil {
+	trustees, err := s.callTrustees()
+	if err != nil {
 		return err
 	}
-	summary, err := s.cadastre(nil, args...)
+	defer trustees.hangUp()
+	s.say("%d trustees each run cadastre trustee attend on an empty laptop. They compare its words with the operator's, and say yes twice. No file is carried.", len(s.trustees))
+	summary, err := trustees.command(args...)
 	if err != nil {
 		return err
 	}
@@ -51,6 +54,9 @@ func (s *story) recover() error {
 		return err
 	}
 	if err := errors.Join(c.Wait(s.ctx, c.Replicas...), c.WaitServing(s.ctx)); err != nil {
+		return err
+	}
+	if err := s.awaitTrustees(trustees); err != nil {
 		return err
 	}
 	s.say("Five clean replicas serve the recovered state under a new log key.")

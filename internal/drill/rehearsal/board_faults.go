@@ -37,21 +37,19 @@ func (b *board) strike(ctx context.Context) {
 		in.Log.Printf("fault: the check of %s is killed, and started again", victim.name)
 		b.result.CheckKilled = time.Since(began).Seconds()
 		victim.waiting.kill()
-		in.startCheck(ctx, victim)
+		if err := in.procedure.start(ctx, victim); err != nil {
+			in.abort(err)
+		}
 	})
 }
 
-// callSpare has the first trustee vanish, and another start with nothing but a key, the trust file and the ruling.
+// callSpare has the first trustee vanish, and another start with nothing but a key and the trust file.
 func (in *incident) callSpare(ctx context.Context) error {
 	gone := in.trustees[0]
 	in.Log.Printf("fault: %s vanishes, and a spare starts", gone.name)
 	gone.waiting.kill()
 	gone.waiting = nil
-	if err := in.operator.send(ctx, in.attempt.ruling, in.spare, in.spare.file(rulingFile)); err != nil {
-		return err
-	}
-	in.startCheck(ctx, in.spare)
-	return nil
+	return errors.Join(in.procedure.shareRuling(ctx, in.spare), in.procedure.start(ctx, in.spare))
 }
 
 // slowest is the last trustee among those with the narrowest link.

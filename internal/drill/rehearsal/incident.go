@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/internal/base/progress"
@@ -19,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/drill/timesheet"
+	"meridian.example/cadastre/internal/drill/voice"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/sig"
 )
@@ -29,8 +31,8 @@ type IncidentOptions struct {
 	Log *progress.Log
 	// Binary is the cadastre program. If it is empty, cluster.FindBinary finds it.
 	Binary string
-	// Order is FenceFirst or CheckFirst.
-	Order string
+	// ByFiles has people carry files, in place of the mailbox.
+	ByFiles bool
 	// Prepared has every party follow the log until PreparedAgo changes before its end, or half of them if that is less.
 	Prepared    bool
 	PreparedAgo uint64
@@ -70,7 +72,9 @@ type IncidentResult struct {
 	// WatchGivenUp says that the member's watch was stopped at its limit, and would have pulled more.
 	WatchGivenUp bool `json:"watch_given_up"`
 
-	Order       string `json:"order"`
+	// FilesCarried counts those that the drill took from one party to another.
+	FilesCarried int64 `json:"files_carried"`
+
 	Prepared    bool   `json:"prepared"`
 	NewChanges  uint64 `json:"new_changes"`
 	Changes     uint64 `json:"changes"`
@@ -97,10 +101,13 @@ type incident struct {
 	operator, member *party
 	trustees         []*party
 	// spare is nil unless a trustee is to vanish.
-	spare   *party
-	attempt *attempt
-	sheet   *timesheet.Sheet
-	cores   map[string][]int
+	spare     *party
+	attempt   *attempt
+	sheet     *timesheet.Sheet
+	cores     map[string][]int
+	procedure procedure
+	call      *voice.Call
+	carried   atomic.Int64
 	// board is nil unless this is the board's incident.
 	board *board
 	// documentKey is the file of the operator's key, which the mirrors list.
@@ -126,29 +133,27 @@ func RunIncident(ctx context.Context, o IncidentOptions) (*IncidentResult, error
 	switch {
 	case err != nil:
 		return nil, err
-	case o.Order != FenceFirst && o.Order != CheckFirst:
-		return nil, fmt.Errorf("the order of work cannot be %.40q: use %s or %s", o.Order, FenceFirst, CheckFirst)
 	case o.Replicas < 1:
 		return nil, fmt.Errorf("%d replicas cannot serve: ask for at least one", o.Replicas)
-	case o.Board != nil && (o.Prepared || o.Order != CheckFirst):
-		return nil, fmt.Errorf("the board starts with nothing, and works in the order %s: leave out --prepared and --order", CheckFirst)
+	case o.Board != nil && o.Prepared:
+		return nil, errors.New("the board starts with nothing: leave out --prepared")
 	case expected.NeedsCut:
 		return nil, fmt.Errorf("after the %s attack an audit finds no head: recover this history with bench recover", expected.Attack)
 	}
 	expected.KeepMirrors()
-	r := &run{Options: Options{Dir: o.Dir, Log: o.Log, Binary: o.Binary, Hints: HintsTrue}, expected: expected, result: new(Result), copiesNothing: o.LinkCopies}
-	if o.Order == CheckFirst {
-		r.Replicas = ReplicasDelivered
-	}
+	r := &run{Options: Options{Dir: o.Dir, Log: o.Log, Binary: o.Binary, Hints: HintsTrue, Replicas: ReplicasDelivered}, expected: expected, result: new(Result), copiesNothing: o.LinkCopies}
 	operator := expected.Key(operatorKey).Public().String()
 	r.nodes = cluster.Options{Replicas: o.Replicas, Prepare: func(n *cluster.Node, cmd *exec.Cmd) {
 		if n.Role == cluster.Mirror {
 			cmd.Args = append(cmd.Args, "--operator", operator)
 		}
 	}}
-	in := &incident{run: r, options: o, seen: expected.Head.Size, result: IncidentResult{
-		Order: o.Order, Prepared: o.Prepared, NewChanges: expected.Changes, Changes: expected.Changes, Records: expected.Census.Records, Attack: expected.Attack,
+	in := &incident{run: r, options: o, call: voice.NewCall(), seen: expected.Head.Size, result: IncidentResult{
+		Prepared: o.Prepared, NewChanges: expected.Changes, Changes: expected.Changes, Records: expected.Census.Records, Attack: expected.Attack,
 	}}
+	if in.procedure = (attending{in}); o.ByFiles {
+		in.procedure = byFiles{in}
+	}
 	if o.Prepared {
 		in.result.NewChanges = min(o.PreparedAgo, expected.Changes/2)
 	}
@@ -411,7 +416,7 @@ func (in *incident) watch(ctx context.Context) error {
 func (in *incident) sumUp(size uint64) (err error) {
 	r := &in.result
 	r.WrongVerdicts, r.Wrong = len(in.wrong), in.wrong[:min(len(in.wrong), wrongShown)]
-	r.Quarantined = in.run.result.Quarantined
+	r.Quarantined, r.FilesCarried = in.run.result.Quarantined, in.carried.Load()
 	for _, p := range in.parties() {
 		r.Parties = append(r.Parties, p.result())
 	}

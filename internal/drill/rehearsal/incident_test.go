@@ -1,20 +1,16 @@
 package rehearsal
 
 import (
-	"errors"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/link"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/testenv"
 )
 
@@ -25,31 +21,23 @@ func TestAWholeIncidentEndsRightAndCountsEachPartysBytes(t *testing.T) {
 	near := Means{Computer: Computer{Cores: 2, Memory: 4 << 30}, Link: link.Shape{Mbit: 1000, RoundTrip: time.Millisecond}}
 	o := IncidentOptions{Dir: h.Dir, Log: h.Log, Binary: h.Binary, Replicas: 1, PreparedAgo: 50, Operator: near, Member: near, Trustees: [3]Means{near, near, near}}
 	o.Trustees[0].Under, o.LinkCopies = t.TempDir(), true
-	for _, o.Order = range []string{FenceFirst, CheckFirst} {
-		o.Prepared = o.Order == CheckFirst
+	for name, files := range map[string]int64{"cold, by files": 15, "prepared, by the mailbox": 0} {
+		o.ByFiles, o.Prepared = files > 0, files == 0
 		r, err := RunIncident(t.Context(), o)
 		if err != nil {
 			t.Fatal(err)
 		}
 		if r.WrongVerdicts > 0 || r.Quarantined == 0 || len(r.Parties) != 5 {
-			t.Fatalf("%s: %d parties, and %d of %d verdicts are wrong:\n%s", o.Order, len(r.Parties), r.WrongVerdicts, r.Quarantined, strings.Join(r.Wrong, "\n"))
+			t.Fatalf("%s: %d parties, and %d of %d verdicts are wrong:\n%s", name, len(r.Parties), r.WrongVerdicts, r.Quarantined, strings.Join(r.Wrong, "\n"))
 		}
 		if r.NewBytes == 0 || (r.NewBytes < r.LogBytes) != o.Prepared {
-			t.Errorf("%s: %d of the log's %d bytes count as new", o.Order, r.NewBytes, r.LogBytes)
+			t.Errorf("%s: %d of the log's %d bytes count as new", name, r.NewBytes, r.LogBytes)
 		}
 		if f, err := findings.Read(filepath.Join(o.Dir.Scratch(), "operator", "audit")); err != nil || f.Documents.Checked == 0 || f.DocumentsUnread > 0 {
-			t.Errorf("%s: the final report leaves documents unread, now that the mirrors refuse the old operator's key (%v)", o.Order, err)
+			t.Errorf("%s: the final report leaves documents unread, now that the mirrors refuse the old operator's key (%v)", name, err)
 		}
-		copies, err := os.ReadFile(filepath.Join(o.Dir.Scratch(), "operator", "audit", "seed", "copies"))
-		nodes, loadErr := cluster.Load(cluster.Options{Dir: o.Dir.Scratch()})
-		if err := errors.Join(err, loadErr); err != nil {
-			t.Fatal(err)
-		}
-		for _, location := range strings.Fields(string(copies)) {
-			// A seed that is delivered cannot be edited.
-			if o.Order == FenceFirst && archive.IsURL(location) && !slices.ContainsFunc(nodes.Mirrors, func(n *cluster.Node) bool { return n.URL == location }) {
-				t.Errorf("%s: the replica was sent to %s for the log, which counts as the operator's bytes", o.Order, location)
-			}
+		if r.FilesCarried != files { // the ruling to each trustee, and the fence and the record there and back
+			t.Errorf("%s: %d files were carried", name, r.FilesCarried)
 		}
 		for _, p := range r.Parties {
 			// Nobody checks a change without its signature, which does not compress.
@@ -57,11 +45,10 @@ func TestAWholeIncidentEndsRightAndCountsEachPartysBytes(t *testing.T) {
 			if p.Name == "member" {
 				least = 1
 			}
-			readEarly := p.Name == "operator" || p.Name != "member" && o.Order == CheckFirst
 			const handedOver = 1024 // is more than the ruling and the fence take
 			early := p.Pulled - p.PulledAfterFence
-			if p.Pulled < least || p.PulledAfterFence == 0 || (early > handedOver) != readEarly || early == 0 && p.Name != "member" {
-				t.Errorf("%s: %+v", o.Order, p)
+			if p.Pulled < least || p.PulledAfterFence == 0 || (early > handedOver) == (p.Name == "member") {
+				t.Errorf("%s: %+v", name, p)
 			}
 		}
 	}
@@ -73,14 +60,14 @@ func TestTheBoardsIncidentEndsRightThroughItsFaultsAndUpdates(t *testing.T) {
 	h := generate(t, history.Options{Changes: 20_000, Records: 1000, Holders: 20, Attack: history.Board, Seed: 1, Witnesses: 7})
 	near := Means{Computer: Computer{Cores: 2, Memory: 4 << 30}, Link: link.Shape{Mbit: 1000, RoundTrip: time.Millisecond}}
 	r, err := RunIncident(t.Context(), IncidentOptions{
-		Dir: h.Dir, Log: h.Log, Binary: h.Binary, Replicas: 1, Order: CheckFirst, Operator: near, Member: near, Trustees: [3]Means{near, near, near},
+		Dir: h.Dir, Log: h.Log, Binary: h.Binary, Replicas: 1, Operator: near, Member: near, Trustees: [3]Means{near, near, near},
 		Board: &BoardOptions{Sittings: 2, Sitter: near, Updates: 20, Spare: &near},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.WrongVerdicts > 0 || r.Quarantined == 0 {
-		t.Fatalf("%d of %d verdicts are wrong:\n%s", r.WrongVerdicts, r.Quarantined, strings.Join(r.Wrong, "\n"))
+	if r.WrongVerdicts > 0 || r.Quarantined == 0 || r.FilesCarried > 0 {
+		t.Fatalf("%d files were carried, and %d of %d verdicts are wrong:\n%s", r.FilesCarried, r.WrongVerdicts, r.Quarantined, strings.Join(r.Wrong, "\n"))
 	}
 	if r.Updates.Saved+r.Updates.Failed == 0 || r.MirrorDied == 0 || r.CheckKilled < r.MirrorDied {
 		t.Errorf("no update was answered, or a fault is missing: %+v", *r.BoardResult)

@@ -136,7 +136,7 @@ func (p *party) trust() string { return p.file("trust") }
 // dir is the party's --dir.
 func (p *party) dir() string { return p.file("audit") }
 
-// receive copies somebody else's file into the party's home, whole at once. That takes no time, and is not counted.
+// receive gives the party a file that it has had all along, such as its key.
 func (p *party) receive(from, name string) error {
 	b, err := os.ReadFile(from)
 	if err != nil {
@@ -145,31 +145,19 @@ func (p *party) receive(from, name string) error {
 	return durable.WriteFile(p.file(name), b, 0o600)
 }
 
-// send carries a file over both parties' links, and has it appear whole at a path of the other's.
-func (p *party) send(ctx context.Context, file string, to *party, path string) error {
-	b, err := os.ReadFile(file)
-	if err != nil {
-		return err
-	}
-	if err := link.Carry(ctx, p.link, to.link, len(b)); err != nil {
-		return err
-	}
-	return durable.WriteFile(path, b, 0o600)
-}
-
 // cadastre runs one command on the party's machine. Its standard output goes to out, which may be nil.
 func (p *party) cadastre(ctx context.Context, out io.Writer, args ...string) error {
-	return p.runWatched(ctx, out, nil, args)
+	return p.runWatched(ctx, nil, out, nil, args)
 }
 
-func (p *party) runWatched(ctx context.Context, out io.Writer, watch func(line string), args []string) error {
+func (p *party) runWatched(ctx context.Context, stdin io.Reader, out io.Writer, watch func(line string), args []string) error {
 	binary, err := p.stage.cluster.Binary(ctx)
 	if err != nil {
 		return err
 	}
 	output := &relay{prefix: args[0], log: p.log, watch: watch}
 	cmd := exec.CommandContext(ctx, binary, args...)
-	cmd.Stdout, cmd.Stderr = out, output
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, out, output
 	cmd.Env = append(cmd.Environ(), "CADASTRE_MEMORY="+p.file("memory"), owncopy.LimitVariable+"="+p.disk)
 	peak, err := p.share.Run(cmd)
 	p.mu.Lock()

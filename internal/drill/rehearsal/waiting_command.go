@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,16 +29,16 @@ func (c *waitingCommand) kill() {
 	<-c.ended
 }
 
-// start runs a command in the background, and shows its progress to isAwaited until that reports true.
-func (p *party) start(ctx context.Context, background *sync.WaitGroup, isAwaited func(line string) bool, args ...string) *waitingCommand {
+// start runs a command in the background, and shows each line of its progress to isAwaited. stdin may be nil.
+func (p *party) start(ctx context.Context, background *sync.WaitGroup, stdin io.Reader, isAwaited func(running context.Context, line string) bool, args ...string) *waitingCommand {
 	c := &waitingCommand{name: fmt.Sprintf("%s's cadastre %s", p.name, args[0]), ended: make(chan struct{})}
 	ctx, c.stop = context.WithCancelCause(ctx)
 	background.Go(func() {
 		defer close(c.ended)
 		defer c.stop(nil)
-		c.err = p.runWatched(ctx, nil, func(line string) {
-			if !c.hasSaid.Load() {
-				c.hasSaid.Store(isAwaited(line))
+		c.err = p.runWatched(ctx, stdin, nil, func(line string) {
+			if isAwaited(ctx, line) {
+				c.hasSaid.Store(true)
 			}
 		}, args)
 		if c.err != nil && !errors.Is(context.Cause(ctx), errKilled) {
