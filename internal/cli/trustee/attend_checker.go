@@ -3,6 +3,7 @@ package trustee
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
 
@@ -30,6 +32,8 @@ type checker struct {
 	flags   *checkFlags
 	chain   *trust.Chain
 	standby *recheck.Standby
+	// receipts are the trustee's own.
+	receipts []*receipt.Receipt
 
 	// ruling is what the standby follows, or nil. offer is the newest copy of the record in hand, which may have more receipts.
 	ruling atomic.Pointer[ruling.Draft]
@@ -61,7 +65,7 @@ type verdict struct {
 
 func newChecker(cmd *cobra.Command, f *checkFlags) *checker {
 	c := &checker{
-		cmd: cmd, flags: f, chain: f.auditor.Chain, abort: func() {}, letEnd: func() {}, done: make(chan struct{}),
+		cmd: cmd, flags: f, chain: f.auditor.Chain, receipts: f.auditor.Sources.Receipts, abort: func() {}, letEnd: func() {}, done: make(chan struct{}),
 		readiness: make(chan recheck.Readiness, 1), failed: make(chan error, 1), verdicts: make(chan *verdict),
 	}
 	close(c.done)
@@ -119,9 +123,14 @@ func (c *checker) stop() {
 	c.standby.Wait()
 }
 
-// follow keeps up with the log, under the ruling.
-func (c *checker) follow(ctx context.Context) {
-	c.start(ctx, "follow", func(ctx, waiting context.Context) {
+// follow keeps up with the log, under the ruling, and with a commander's receipts.
+func (c *checker) follow(ctx context.Context, evidence []*receipt.Receipt) {
+	name := "follow"
+	for _, r := range evidence {
+		name += fmt.Sprint(" ", r.Index)
+	}
+	c.start(ctx, name, func(ctx, waiting context.Context) {
+		c.flags.auditor.Sources.Receipts = slices.Concat(c.receipts, evidence)
 		if err := c.standby.Follow(ctx, waiting); err != nil {
 			replace(c.failed, err)
 		}
@@ -164,7 +173,7 @@ func (c *checker) decide(ctx context.Context, o *attendance.Offer, tries int) (*
 		}
 		f := c.forCheck()
 		a := &f.auditor
-		a.Sources.Receipts = slices.Concat(a.Sources.Receipts, o.Evidence)
+		a.Sources.Receipts = slices.Concat(c.receipts, o.Evidence)
 		review, err := recheck.Review(a, o.Record)
 		var d *recheck.Decision
 		if err == nil {

@@ -69,7 +69,8 @@ func (s *session) withdrawQuestion() {
 }
 
 func (s *session) ask(action attendance.Action, o *attendance.Offer, all []*attendance.Offer) (err error) {
-	q, screen := &question{action: action, offer: o}, ""
+	var screen string
+	q := &question{action: action, offer: o}
 	switch action {
 	case attendance.AskFence:
 		q.line = askFence

@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -275,6 +276,7 @@ func (s *session) work(ctx context.Context, o *attendance.Offer) {
 	if o != nil && s.notes.Epoch == 0 {
 		s.saveNotes()
 	}
+	var evidence []*receipt.Receipt
 	switch {
 	case o != nil && o.Kind() == trust.Upkeep:
 		s.checker.rest()
@@ -290,6 +292,7 @@ func (s *session) work(ctx context.Context, o *attendance.Offer) {
 		}
 		return
 	case o != nil:
+		evidence = o.Evidence
 		if draft := s.rulingOf(o); s.notes.Ruling == nil || s.notes.Ruling.Digest() != draft.Digest() {
 			s.notes.Ruling = &draft
 			s.saveNotes()
@@ -298,7 +301,7 @@ func (s *session) work(ctx context.Context, o *attendance.Offer) {
 		s.notes.Ruling = s.papers.Ruling
 	}
 	s.checker.ruling.Store(s.notes.Ruling)
-	s.checker.follow(ctx)
+	s.checker.follow(ctx, evidence)
 }
 
 // reply is what the board is to show of this trustee, who is working on o.

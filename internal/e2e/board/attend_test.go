@@ -217,3 +217,37 @@ func TestAStolenOperatorsKeyGetsNoSignatureAndAThiefsLastSaleIsShown(t *testing.
 		s.Expect(string(site.Must(os.ReadFile(parties[i].path("mine/signed/fence")))), "!first|second")
 	}
 }
+
+func TestTrusteesGetReadyThoughEntriesAreLostOrOnlyInTheCommandersReceipt(t *testing.T) {
+	s := newScene(t)
+	member, commander := s.Client(), s.operator()
+	acme, key := s.Enrol(member, "ACME")
+	lost := s.Allocate(member, acme, key, "10.200.0.0/24")
+	later := s.Allocate(member, acme, key, "10.201.0.0/24") // whose proof bridges the hole
+	s.Check(os.WriteFile(commander.path("receipt"), later.Marshal(), 0o600))
+	disks := s.LoseEntry(lost.Entry)
+	all := []*program{s.trustee(0).attend(disks...), s.trustee(1).attend(disks...), s.trustee(2).attend(disks...)}
+
+	givesUp := s.Ruling(fmt.Sprintf(`{"give_up": {"entries": [{"first": %d, "end": %d}]}, "revive_untried": true}`, 1, later.Index))
+	recovering := commander.start(recoverArgs(append(disks, "--wait", "--receipt", "receipt", "--ruling", givesUp)...)...)
+	words := recovering.words()
+	for _, r := range all {
+		s.Expect(r.asks(fenceQuestion, words), "entries that are given up")
+	}
+	for _, r := range all {
+		r.say("no")
+		r.await("Waiting for another draft")
+	}
+	recovering.kill()
+
+	commander = s.operator()
+	s.Check(os.WriteFile(commander.path("receipt"), lost.Marshal(), 0o600))
+	recovering = commander.start(recoverArgs(append(disks, "--wait", "--receipt", "receipt")...)...)
+	for _, question := range []string{fenceQuestion, recordQuestion} {
+		words = recovering.words()
+		for _, r := range all {
+			s.Expect(r.signs(question, words), "!given up|CHANGED")
+		}
+	}
+	recovering.exits(0)
+}

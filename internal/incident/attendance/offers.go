@@ -32,6 +32,13 @@ type Offer struct {
 
 func newOffer(chain *trust.Chain, call board.Call) *Offer {
 	o := &Offer{Call: call, ID: ceremony.Digest(call.Statement())}
+	for _, file := range call.Receipts {
+		if r, err := receipt.Parse(file); err == nil { // If it was needed, the check says so.
+			if _, err := r.Verify(chain); err == nil {
+				o.Evidence = append(o.Evidence, r)
+			}
+		}
+	}
 	if call.Record == nil {
 		if call.Proposal != nil {
 			o.ID = call.Proposal.Fence().Digest() // The two differ once a proposal is amended after its fence.
@@ -42,13 +49,6 @@ func newOffer(chain *trust.Chain, call board.Call) *Offer {
 	review, err := ceremony.NewReview(call.Record, chain)
 	if o.Fault = err; err == nil && ceremony.Enclosed(call.Record) != nil {
 		o.Fault = review.CheckOrder()
-	}
-	for _, file := range call.Receipts {
-		if r, err := receipt.Parse(file); err == nil { // If it was needed, the check says so.
-			if _, err := r.Verify(chain); err == nil {
-				o.Evidence = append(o.Evidence, r)
-			}
-		}
 	}
 	return o
 }

@@ -52,7 +52,7 @@ type Standby struct {
 	preview preview
 	saving  errgroup.Group
 	saveDue time.Time
-	// isReady says that the Auditor's From lacks no entry.
+	// isReady says that the Auditor's From lacks no entry but those that the draft gives up.
 	isReady bool
 	// closing is set from a turn with news until the trustee has been told "ready".
 	closing *closingIn
@@ -183,7 +183,7 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 		return nil
 	}
 	s.Auditor.Chain, s.Auditor.Draft, s.Auditor.From = a.Chain, draft, r
-	if s.isReady = len(r.Holes) == 0; !s.isReady {
+	if s.isReady = len(r.Holes) == 0 || draft.GiveUp.Covers(r.Findings.Missing); !s.isReady {
 		return fmt.Errorf("no source gave %s", findings.FirstFewSpans(r.Findings.Missing))
 	}
 	if isNews {
