@@ -2,12 +2,15 @@ package attendance
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
@@ -27,10 +30,12 @@ func WatchForEnd(ctx context.Context, client *cosign.Client, chain *trust.Chain)
 	next, hurried := make(chan *trust.Chain, 1), make(chan struct{})
 	go func() {
 		for pause, hurry := slowLook, hurried; ; {
-			// Its error is that the chain may not be the newest, as at any time after a fence.
-			if longer, _ := cosigners.Learn(ctx, client, chain); longer != nil && longer.Current().Number > chain.Current().Number {
-				next <- longer
-				return
+			if mayHaveEnded(ctx, client, chain) {
+				// Its error is that the chain may not be the newest, as at any time after a fence.
+				if longer, _ := cosigners.Learn(ctx, client, chain); longer.Current().Number > chain.Current().Number {
+					next <- longer
+					return
+				}
 			}
 			select {
 			case <-ctx.Done():
@@ -42,6 +47,17 @@ func WatchForEnd(ctx context.Context, client *cosign.Client, chain *trust.Chain)
 		}
 	}()
 	return &End{Next: next, Hurry: sync.OnceFunc(func() { close(hurried) })}
+}
+
+// mayHaveEnded waits only for a quorum. In a fenced epoch, Learn would wait out a cosigner that is frozen.
+func mayHaveEnded(ctx context.Context, client *cosign.Client, chain *trust.Chain) bool {
+	ctx, cancel := context.WithTimeout(ctx, slowLook)
+	defer cancel()
+	e := chain.Current()
+	poll := cosigners.Statuses(ctx, client, chain, e.Config.Cosigners())
+	poll.Wait(func() bool { return cosigners.Quorum(e, poll.Replies) }, 0)
+	isLater := func(s gate.Status) bool { return s.Epoch > e.Number }
+	return !cosigners.Quorum(e, poll.Replies) || slices.ContainsFunc(slices.Collect(maps.Values(poll.Replies)), isLater)
 }
 
 // AwaitOpening reports whether a quorum of witnesses comes to hold a checkpoint of the chain's newest epoch, before ctx ends.
