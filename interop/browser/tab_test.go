@@ -35,14 +35,14 @@ const patience = 5 * time.Minute
 
 // A tab is one person's view of the page.
 type tab struct {
-	t         *testing.T
+	t         testing.TB
 	ctx       context.Context
 	url       string // of the page
 	downloads string
 }
 
 // newBrowser starts a Chromium of its own, with empty storage, which can resolve no name but localhost. It opens nothing yet.
-func newBrowser(t *testing.T, url string) *tab {
+func newBrowser(t testing.TB, url string) *tab {
 	t.Helper()
 	program, err := exec.LookPath("chromium")
 	if err != nil {
@@ -122,8 +122,10 @@ func evaluate[T any](b *tab, script string) T {
 
 // giveUpAt leaves time to say what the page shows, before `go test` ends the run.
 func (b *tab) giveUpAt() time.Time {
-	if end, ok := b.t.Deadline(); ok && time.Until(end) < patience {
-		return end.Add(-5 * time.Second)
+	if t, isTest := b.t.(*testing.T); isTest {
+		if end, ok := t.Deadline(); ok && time.Until(end) < patience {
+			return end.Add(-5 * time.Second)
+		}
 	}
 	return time.Now().Add(patience)
 }
@@ -255,14 +257,14 @@ func (b *tab) download(name string) string {
 }
 
 // writeFile makes a file for a picker, and returns its path.
-func writeFile(t *testing.T, name string, content []byte) string {
+func writeFile(t testing.TB, name string, content []byte) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
 	must(t, os.WriteFile(path, content, 0o600))
 	return path
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
