@@ -131,7 +131,7 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 			if answer.Fence != nil {
 				fmt.Fprintf(w, "WARNING: %s\n\n", answer.Fence.Warning())
 			}
-			printRouted(w, answer.Answer, result.Routing)
+			answers.PrintRouted(w, answer.Answer, result.Routing)
 			if span := answer.Span; span != nil {
 				fmt.Fprintf(w, "\n%s\n", answers.Spanned(span))
 				fmt.Fprintf(w, "Checkpoint %s is %s old, cosigned by %d witnesses and %d mirrors.\n",

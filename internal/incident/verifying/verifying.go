@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/printable"
 	"meridian.example/cadastre/internal/incident/certified"
+	"meridian.example/cadastre/internal/registry/answers"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
@@ -67,6 +68,10 @@ func checkReceipt(known certified.History, file []byte) (Report, error) {
 			told.LaterRecovery = 0 // the line above has the certificate's word
 		}
 		fmt.Fprint(w, DescribeFate(known, f, proven.Answer != nil), told.Describe())
+		if proven.Answer != nil {
+			fmt.Fprintln(w, "\nThe answer was:")
+			answers.Print(w, proven.Answer)
+		}
 	}
 	if proven.Answer != nil {
 		if err := proven.Answer.Query.CheckVersion(known.Chain.Epoch(proven.Checkpoint.Epoch).Config.Rules); err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/client/watch"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/explain"
 )
 
@@ -98,8 +99,12 @@ func (f *findings) show(p plan, called names) Changes {
 	firstRead := max(p.since.Next, 1)
 	if b := f.base; b != nil {
 		firstRead = b.Size
-		c.Proven = append(c.Proven, b.Vouched())
-		for _, gap := range b.Gaps() {
+		c.Proven = append(c.Proven, called.in(b.Vouched(), []entry.HolderID{b.Holder}))
+		ofEntries := *b
+		if ofEntries.Assignments = false; b.Assignments { // They can alter a mark, and hide no entry.
+			c.NotProven = append(c.NotProven, "That every change to the country of an imported assignment is marked for you to look at. Only the replicas list those assignments.")
+		}
+		for _, gap := range ofEntries.Gaps() {
 			gaps = append(gaps, sentence("only the replicas list "+gap))
 		}
 	}
@@ -113,7 +118,7 @@ func (f *findings) show(p plan, called names) Changes {
 		gaps = slices.Insert(gaps, 0, sentence("the list does not reach the present: "+f.unfinished.Error()))
 	}
 	c.Complete = len(gaps) == 0
-	c.NotProven = append(gaps, "That you meant each change. A stolen key signs as well as its owner does.", namesAreOfToday)
+	c.NotProven = slices.Concat(gaps, c.NotProven, []string{"That you meant each change. A stolen key signs as well as its owner does.", namesAreOfToday})
 	c.Summary = summarize(len(c.Entries)+f.omitted, flagged, p.since.Next > 0, c.Complete)
 	return c
 }
@@ -132,7 +137,7 @@ func summarize(count, flagged int, isSinceConfirmed, isComplete bool) string {
 	case count == 0:
 		return fmt.Sprintf("Nothing has changed %s. That is proven.", span)
 	}
-	return found + " The list is proven complete."
+	return found
 }
 
 func levelOf(e watch.Event) string {
@@ -152,6 +157,7 @@ func entryOfEvent(e watch.Event, called names) Entry {
 	if e.Recovery {
 		shown.Op = "recovery"
 	}
+	e.Confirm = false // The level says so.
 	for _, remark := range e.Remarks() {
 		shown.Notes = append(shown.Notes, sentence(remark.Text))
 	}

@@ -138,11 +138,14 @@ func (r *Reader) showHistory(ctx context.Context, h *history.History) (History, 
 	return shown, ctx.Err()
 }
 
-func partiesOf(item history.Item) []entry.HolderID {
+func partiesOf(item history.Item) (parties []entry.HolderID) {
 	if item.Change != nil {
 		return item.Change.Parties()
 	}
-	return nil
+	for _, imported := range item.Imports {
+		parties = append(parties, imported.Holder)
+	}
+	return parties
 }
 
 func entryOfItem(item history.Item, called names) Entry {

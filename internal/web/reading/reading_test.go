@@ -70,7 +70,7 @@ func TestEachKindOfLookupSaysWhatItFound(t *testing.T) {
 
 func TestARouteIsShownOnlyWhileItIsInForce(t *testing.T) {
 	r := servertest.Sample(t)
-	r.Describe("ALPHA", entry.KindHolding, "10.1.4.0/23", "route-as64496", "max-length 24")
+	r.Describe("ALPHA", entry.KindHolding, "10.1.64.0/23", "route-as64496", "max-length 24")
 	reader := open(t, r, t.TempDir())
 	routesIn := func(query string) (all []Route) {
 		for _, routing := range must(reader.lookup(t.Context(), LookupRequest{Query: query})).Routing {
@@ -78,15 +78,15 @@ func TestARouteIsShownOnlyWhileItIsInForce(t *testing.T) {
 		}
 		return all
 	}
-	queries := []string{"10.1.4.1", "inside:10.1.0.0/16", "inside:10.1.4.0/23"}
+	queries := []string{"10.1.64.1", "inside:10.1.0.0/16", "inside:10.1.64.0/23"}
 	for _, query := range queries {
-		if got := routesIn(query); !slices.Equal(got, []Route{{"10.1.4.0/23", "AS64496", 24}}) {
+		if got := routesIn(query); !slices.Equal(got, []Route{{"10.1.64.0/23", "AS64496", 24}}) {
 			t.Errorf("%s has the routes %v", query, got)
 		}
 	}
 	holders := r.View().State.HoldersByHandle
-	r.Do(&entry.Transfer{From: holders("ALPHA")[0], To: holders("BETA")[0], Range: servertest.Range("10.1.5.0/24")}, "ALPHA", "BETA", "registrar")
-	for _, query := range append(queries, "inside:10.1.4.0/24") {
+	r.Do(&entry.Transfer{From: holders("ALPHA")[0], To: holders("BETA")[0], Range: servertest.Range("10.1.65.0/24")}, "ALPHA", "BETA", "registrar")
+	for _, query := range append(queries, "inside:10.1.64.0/24") {
 		if got := routesIn(query); got != nil {
 			t.Errorf("after half is sold, %s has the routes %v", query, got)
 		}
@@ -139,7 +139,7 @@ func TestASavedAnswerVerifiesAndNoOtherFileDoes(t *testing.T) {
 	if v := must(reader.verify(t.Context(), VerifyRequest{File: saved})); v.Outcome != "valid" || !strings.Contains(v.Text, "ALPHA") {
 		t.Errorf("%+v", v)
 	}
-	for want, file := range map[string][]byte{"is empty": nil, "not UTF-8": {0xff}, "not a receipt": []byte("{}"), "": bytes.Replace(saved.Data, []byte("10.1.0.1"), []byte("10.2.0.1"), 1)} {
+	for want, file := range map[string][]byte{"is empty": nil, "not UTF-8": {0xff}, "not a receipt": []byte("{}"), "": bytes.Replace(saved.Data, []byte("10.1.0.1"), []byte("2001:db8::1"), 1)} {
 		_, err := reader.verify(t.Context(), VerifyRequest{File: bridge.Attachment{Name: "file", Data: file}})
 		if err == nil || bridge.KindOf(err) != bridge.Input || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got: %v", want, err)

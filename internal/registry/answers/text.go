@@ -1,4 +1,4 @@
-package reader
+package answers
 
 import (
 	"fmt"
@@ -8,14 +8,14 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/registry/answers"
+	"meridian.example/cadastre/internal/base/printable"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/state"
 )
 
-func printAnswer(w io.Writer, a *state.Answer) {
+// Print writes all that an answer has.
+func Print(w io.Writer, a *state.Answer) {
 	if a.Holding != nil {
 		printHolding(w, *a.Holding)
 	}
@@ -29,7 +29,7 @@ func printAnswer(w io.Writer, a *state.Answer) {
 		printHolding(w, holding)
 	}
 	for _, record := range a.Records {
-		fmt.Fprintf(w, "record   %s  (%s)\n", answers.Title(record), answers.Origin(record.Origin))
+		fmt.Fprintf(w, "record   %s  (%s)\n", Title(record), Origin(record.Origin))
 		printFields(w, record.Fields)
 	}
 	for _, head := range a.Sets {
@@ -47,25 +47,25 @@ func printAnswer(w io.Writer, a *state.Answer) {
 	}
 	if a.Next != nil {
 		fmt.Fprintf(w, "There is more: add --all, or look up %q\n", a.Next)
-	} else if absent := answers.Absence(a); absent != "" {
-		fmt.Fprintln(w, output.Printable(absent))
+	} else if absent := Absence(a); absent != "" {
+		fmt.Fprintln(w, printable.Text(absent))
 	}
 }
 
-// printRouted is printAnswer, but for numbers it shows what counts of the routing fields in their place.
-func printRouted(w io.Writer, a *state.Answer, routing []routes.Data) {
+// PrintRouted is Print, but for numbers it shows what counts of the routing fields in their place.
+func PrintRouted(w io.Writer, a *state.Answer, routing []routes.Data) {
 	shown := *a
 	if a.Query.Kind == state.QueryNumbers {
 		shown.Records = inforce.Describing(a.Records)
 	}
-	printAnswer(w, &shown)
+	Print(w, &shown)
 	for _, d := range routing {
 		fmt.Fprintln(w, strings.Join(d.Lines(), "\n"))
 	}
 }
 
 func printSetHead(w io.Writer, head state.SetHead) {
-	fmt.Fprintf(w, "as-set   %s  of size %d  (%s)\n", output.Printable(head.Name), head.Size, answers.Origin(head.Origin))
+	fmt.Fprintf(w, "as-set   %s  of size %d  (%s)\n", printable.Text(head.Name), head.Size, Origin(head.Origin))
 }
 
 // printSet lists members only if it has all the lists, since any other may remove them.
@@ -83,14 +83,14 @@ func printSet(w io.Writer, set *state.Set, whole bool) {
 }
 
 func printHolding(w io.Writer, h state.Holding) {
-	fmt.Fprintf(w, "holding  %s  held by %s  (%s)\n", h.Range, output.Printable(h.Handle), answers.Origin(h.Origin))
+	fmt.Fprintf(w, "holding  %s  held by %s  (%s)\n", h.Range, printable.Text(h.Handle), Origin(h.Origin))
 	for _, document := range h.Evidence {
 		fmt.Fprintf(w, "  evidence: document %s of entry %d\n", document.Hash.Short(), document.Index)
 	}
 }
 
 func printHolder(w io.Writer, h *state.Holder, whole bool) {
-	fmt.Fprintf(w, "holder   %s  %s  (%s)\n", output.Printable(h.Handle), h.ID, answers.Origin(h.Origin))
+	fmt.Fprintf(w, "holder   %s  %s  (%s)\n", printable.Text(h.Handle), h.ID, Origin(h.Origin))
 	if h.CustodyUnconfirmed {
 		fmt.Fprintln(w, "custodial: if the registry has a custodian, which this answer does not show")
 	} else if h.Custodial {
@@ -105,7 +105,7 @@ func printHolder(w io.Writer, h *state.Holder, whole bool) {
 	fmt.Fprintf(w, "signing  %d for a transfer, %d to manage contacts; trustees as last resort: %t\n",
 		h.TransferThreshold, h.ManageThreshold, h.LastResort)
 	for _, contact := range h.Contacts {
-		fmt.Fprintf(w, "contact  %s  %s  (%s)\n", contact.Key, contact.Roles.Within(contact.Range), answers.Origin(contact.Origin))
+		fmt.Fprintf(w, "contact  %s  %s  (%s)\n", contact.Key, contact.Roles.Within(contact.Range), Origin(contact.Origin))
 		if !contact.Details.Hash.IsZero() {
 			fmt.Fprintf(w, "  private details: document %s of entry %d\n", contact.Details.Hash.Short(), contact.Details.Index)
 		}
@@ -115,7 +115,7 @@ func printHolder(w io.Writer, h *state.Holder, whole bool) {
 func printFields(w io.Writer, fields map[string]string) {
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
 		for line := range strings.SplitSeq(fields[name], "\n") {
-			fmt.Fprintf(w, "  %s: %s\n", output.Printable(name), output.Printable(line))
+			fmt.Fprintf(w, "  %s: %s\n", printable.Text(name), printable.Text(line))
 		}
 	}
 }
