@@ -77,7 +77,6 @@ func showing(r *servertest.Registry, alter func([]byte) []byte) http.Handler {
 
 const (
 	alices  = "#/lookup?q=10.1.0.1"
-	proven  = "Cosigned by" // however old the checkpoint has grown
 	refused = "No proven answer came"
 )
 

@@ -35,6 +35,7 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 	b.lacks("AS4200000020")
 	b.lookUp(m.handle)
 	b.sees(proven, mole.String())
+	b.unfold()
 	forged := b.download("Save this answer with its proof")
 
 	audit, notices := r.recover(t), t.TempDir()
@@ -43,9 +44,11 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 	b.sees("The registry has been recovered", proven)
 	b.lacks(mole.String())
 	b.menu("Changes")
+	b.unfold()
 	b.sees(mole.String(), "QUARANTINED")
 	b.inspect("changes-recovered")
 	b.press("Dismiss")
+	b.lacks("The registry has been recovered")
 	b.reload()
 	b.lacks("The registry has been recovered")
 

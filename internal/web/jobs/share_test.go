@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/registry/custody"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
@@ -118,7 +119,7 @@ func FuzzParseLink(f *testing.F) {
 			return
 		}
 		for _, change := range opened {
-			_ = withNames(change.Review().Says, nil)
+			_ = headline.WithNames(change.Review().Says, nil, nil)
 		}
 		again, err := parseLink(linkOf(opened))
 		if err != nil || !slices.EqualFunc(opened, again, func(a, b *client.Change) bool { return bytes.Equal(a.Bytes(), b.Bytes()) }) {

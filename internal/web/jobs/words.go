@@ -3,7 +3,6 @@ package jobs
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/headline"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
@@ -39,21 +37,13 @@ func (h *holders) get(id entry.HolderID) *state.Holder {
 	return cmp.Or(h.known[id], &state.Holder{ID: id})
 }
 
-var plainHandle = regexp.MustCompile(`^[A-Za-z0-9][\w.-]{0,63}$`)
+func (h *holders) name(id entry.HolderID) string { return headline.Name(id, h.handle(id)) }
 
-// name is a handle that cannot pass for other words, or for the pool. An intruder can log any text as one.
-func (h *holders) name(id entry.HolderID) string {
-	if id == entry.Pool {
-		return "the pool"
+func (h *holders) handle(id entry.HolderID) string {
+	if id == entry.Pool { // whose name needs no lookup
+		return ""
 	}
-	handle := h.get(id).Handle
-	switch {
-	case handle == "":
-		return id.Short()
-	case plainHandle.MatchString(handle) && !rules.NamesThePool(handle):
-		return handle
-	}
-	return fmt.Sprintf("%s (whose handle is %+.64q)", id.Short(), handle)
+	return h.get(id).Handle
 }
 
 // says is what a change does, with names for its parties.
@@ -65,22 +55,7 @@ func (h *holders) headline(change *entry.Change) string {
 }
 
 func (h *holders) naming(change *entry.Change, text string) string {
-	names := map[string]string{}
-	for _, id := range change.Op.Parties() {
-		if _, shared := names[id.Short()]; shared {
-			return text
-		}
-		names[id.Short()] = h.name(id)
-	}
-	return withNames(text, names)
-}
-
-// A word of an operation is a quoted value, a field's name with its =, or anything else between blanks and punctuation.
-var word = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[\w-]+=?`)
-
-// withNames replaces whole words only, so that a field which quotes a party's id is shown as it will be written.
-func withNames(says string, names map[string]string) string {
-	return word.ReplaceAllStringFunc(says, func(w string) string { return cmp.Or(names[w], w) })
+	return headline.WithNames(text, change.Op.Parties(), h.handle)
 }
 
 // visible spells out each character that would draw nothing, or reorder the text around it.

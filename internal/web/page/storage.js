@@ -188,7 +188,8 @@ function operationsOn(database) {
     /** @param {string} path */
     rmdir: (path) => remove(path, true),
     /** @param {string} path @param {number} _read @param {number} written */
-    utimes: (path, _read, written) => inTransaction("readwrite", async (files) => void files.put({ ...(await existing(files, path)), mtimeMs: written * 1000 }, path)),
+    utimes: (path, _read, written) =>
+      inTransaction("readwrite", async (files) => void files.put({ ...(await existing(files, path)), mtimeMs: written * 1000 }, path)),
   };
 }
 

@@ -12,7 +12,9 @@ scope.onmessage = async (/** @type {MessageEvent} */ { data: { program, ...site 
   try {
     Object.assign(scope.fs, await openFileSystem());
   } catch (error) {
-    return stop(`This browser gives the page no storage, which it needs to notice a registry that goes back (${error}). Allow this site to store data.`);
+    return stop(
+      `This browser gives the page no storage, which it needs to notice a registry that goes back (${error}). Allow this site to store data.`,
+    );
   }
   try {
     scope.site = site;

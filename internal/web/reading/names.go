@@ -3,13 +3,13 @@ package reading
 import (
 	"cmp"
 	"context"
-	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -35,15 +35,14 @@ func partyWith(id entry.HolderID, handle string) Party {
 
 // names are what some holders and their keys are called now.
 type names struct {
-	// handles are by the short form of the id.
-	handles map[string]string
+	handles map[entry.HolderID]string
 	keys    map[sig.PublicKey]string
 }
 
 const namesAreOfToday = "That each holder had its handle, or its contacts, at the time. The names shown are today's."
 
 func nameAll(ctx context.Context, c *client.Client, holders []entry.HolderID) (names, error) {
-	n := names{map[string]string{}, map[sig.PublicKey]string{}}
+	n := names{map[entry.HolderID]string{}, map[sig.PublicKey]string{}}
 	asked := map[entry.HolderID]bool{}
 	var queries []state.Query
 	for _, id := range holders {
@@ -64,12 +63,8 @@ func nameAll(ctx context.Context, c *client.Client, holders []entry.HolderID) (n
 }
 
 func (n names) add(h *state.Holder) {
-	short, handle := h.ID.Short(), cmp.Or(h.Handle, h.ID.Short())
-	if _, isShared := n.handles[short]; isShared { // Two ids can be ground to start alike.
-		n.handles[short] = short
-	} else {
-		n.handles[short] = handle
-	}
+	n.handles[h.ID] = h.Handle
+	handle := headline.Name(h.ID, h.Handle)
 	for _, contact := range h.Contacts {
 		// Anyone can list another's key, and the custodian's is in thousands of holders.
 		const many = " and of others"
@@ -84,18 +79,9 @@ func (n names) add(h *state.Holder) {
 	}
 }
 
-var idOrQuote = regexp.MustCompile(`"(?:\\.|[^"\\])*"|\b[0-9a-f]{16}\b`)
-
-// in puts handles for the ids of a change's parties in its description. Quoted values are left as they were signed.
+// in puts names for the ids of a change's parties in its description.
 func (n names) in(text string, parties []entry.HolderID) string {
-	return idOrQuote.ReplaceAllStringFunc(text, func(word string) string {
-		for _, id := range parties {
-			if id.Short() == word {
-				return cmp.Or(n.handles[word], word)
-			}
-		}
-		return word
-	})
+	return headline.WithNames(text, parties, func(id entry.HolderID) string { return n.handles[id] })
 }
 
 type Signer struct {
