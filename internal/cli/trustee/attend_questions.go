@@ -178,7 +178,11 @@ func (s *session) sign(q *question) error {
 		}
 		s.signatures.Note(statement, s.me.Key)
 		s.signedRecord, _ = statement.(*trust.Record)
-		s.say("Signed the %s. If the mailbox fails, send the commander %s.", name, s.desk.Path(attendance.Signed, name))
+		send := "If the mailbox fails, send"
+		if q.offer.ByHand {
+			send = "Send"
+		}
+		s.say("Signed the %s. %s the commander %s.", name, send, s.desk.Path(attendance.Signed, name))
 	}
 	s.choice.Agree(q.offer)
 	s.mail.Set(s.reply(q.offer)) // before the notes are synced

@@ -25,6 +25,9 @@ var longHex = regexp.MustCompile(`\b([0-9a-f]{12})[0-9a-f]{52}\b`)
 func shortenHex(text string) string { return longHex.ReplaceAllString(text, "$1...") }
 
 func writeWords(w io.Writer, o *attendance.Offer) {
+	if o.Proposal == nil { // Its commander may have a release that prints no words.
+		fmt.Fprintf(w, "\nDigest: %s", o.ID)
+	}
 	fmt.Fprintf(w, "\nWords:  %s\nSay yes only if the commander and the other trustees have the same words. Compare them by voice.\n", o.Words())
 }
 
