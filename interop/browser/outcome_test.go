@@ -1,0 +1,119 @@
+package browser
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/sig"
+)
+
+func (b *tab) reviewRoute(prefix, origin string) {
+	b.t.Helper()
+	b.menu("My holder")
+	b.press("Manage "+strings.Split(prefix, "/")[0]+"*", "Add a route")
+	b.fill("Prefix", prefix)
+	b.fill("Origin", origin)
+	b.press("Review the route")
+	b.sees(origin)
+}
+
+func TestAnUnknownOutcomeOutlastsAReloadAndIsMadeOnce(t *testing.T) {
+	const banner = "A change of yours has an unknown outcome"
+	l := newLiar(t)
+	replica, err := url.Parse(servertest.Serve(t, l.honest, server.Config{Index: l.honest.Index()}))
+	must(t, err)
+	honest := httputil.NewSingleHostReverseProxy(replica)
+	honest.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {} // the browser has hung up
+	down := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	saved := make(chan struct{})
+	tell := sync.OnceFunc(func() { close(saved) })
+	// The replica saves the change, and dies before it replies.
+	l.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost || r.URL.Path != api.PathSubmit {
+			honest.ServeHTTP(w, r)
+			return
+		}
+		l.serve(down)
+		honest.ServeHTTP(httptest.NewRecorder(), r.WithContext(t.Context()))
+		tell()
+		down(w, r)
+	}))
+	alice := trusttest.Key("ALICE")
+	b := l.at(t, member{"ALICE", writeFile(t, "key", sig.MarshalKeyFile(alice)), alice.Public().String()})
+	before := l.honest.View().Tree.N
+	b.reviewRoute("10.1.0.0/24", "AS64496")
+	b.press("Sign")
+	select {
+	case <-saved:
+	case <-time.After(time.Until(b.giveUpAt())):
+		t.Fatalf("nothing was sent. The page shows:\n%s", b.text())
+	}
+	size := l.honest.View().Tree.N
+	b.open("") // while it is still trying
+	b.sees(banner, "route-as64496")
+	other := b.newTab().open("")
+	other.sees(banner)
+	other.inspect("unsettled")
+
+	// To fill in the same form again is to ask after the same change.
+	l.serve(honest)
+	b.reviewRoute("10.1.0.0/24", "AS64496")
+	b.sees("This was sent, and its outcome is unknown")
+	b.inspect("review-unsettled")
+	b.press("Settle it")
+	b.sees("Save the receipt")
+	b.lacks(banner)
+	other.reload()
+	other.lacks(banner)
+	if now := l.honest.View().Tree.N; size == before || now != size {
+		t.Errorf("the log had %d entries, then %d, and after settling %d", before, size, now)
+	}
+}
+
+func TestNothingIsSavedBehindAFence(t *testing.T) {
+	r := ownRegistry(t, cluster.Options{})
+	b := r.at(t, r.member(t, "SAMPLE-40"))
+	b.reviewRoute("10.40.0.0/24", "AS4200000040")
+	r.fence(t, "A log key is stolen")
+	b.press("Sign")
+	b.sees("The trustees have stopped the registry's writes", "A log key is stolen")
+	b.lacks("Save the receipt")
+	b.inspect("fenced")
+	r.shows(t, "10.40.0.0/24", "AS4200000040", false)
+}
+
+// fence returns once the replica shows the trustees' order.
+func (r *registry) fence(t *testing.T, reason string) {
+	t.Helper()
+	chain, err := r.Chain()
+	must(t, err)
+	order := chain.Current().Fence(reason)
+	for _, file := range r.Keys.Trustees {
+		key, err := sig.ReadKeyFile(file)
+		must(t, err)
+		order.Sign(key)
+	}
+	asker := cosign.NewClient(nil)
+	defer asker.Close()
+	for _, c := range chain.Current().Config.Cosigners() {
+		_, err := asker.Fence(t.Context(), c, chain, order)
+		must(t, err)
+	}
+	for end := time.Now().Add(patience); !strings.Contains(r.cadastre(t, "lookup", "POOL"), reason); time.Sleep(200 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the replica never learns of the fence")
+		}
+	}
+}
