@@ -89,15 +89,18 @@ func (of *draft) sign(key *sig.PrivateKey) error {
 		of.dispute.Sign(key)
 		return nil
 	}
-	signed := of.changes
-	if of.isClaim && key.Public() != of.claimant() {
-		signed = signed[:1] // the others are the member's own
-	}
-	if slices.ContainsFunc(signed, func(c *client.Change) bool { return len(c.Signatures) >= entry.MaxSignatures }) {
+	if slices.ContainsFunc(of.changes, func(c *client.Change) bool { return len(c.Signatures) >= entry.MaxSignatures }) {
 		return fmt.Errorf("the draft has %d signatures, and takes no more", entry.MaxSignatures)
 	}
-	signed.Sign(key)
-	return nil
+	if !of.isClaim || key.Public() == of.claimant() {
+		of.changes.Sign(key)
+		return nil
+	}
+	claim, err := custody.NewFile(of.changes)
+	if err == nil {
+		claim.Sign(key)
+	}
+	return err
 }
 
 func (of *draft) claimant() sig.PublicKey { return of.changes[0].Op.(*entry.AddContact).Contact.Key }

@@ -168,9 +168,6 @@ func (d *Desk) outcomeOf(changes client.Bundle, results []client.Result, worst e
 	default:
 		o.Outcome = "refused"
 	}
-	if fence := d.client.Fence(); fence != nil && worst != nil {
-		o.Details = append(o.Details, sentence(fence.Warning()))
-	}
 	return o
 }
 

@@ -1,4 +1,4 @@
-// A passkey holds no key of the registry's kind. Its PRF gives a secret, from which Go derives one: see docs/keys.md.
+// A passkey holds no key of the registry's kind. Its PRF gives a secret, from which Go derives one: see docs/spec/signatures.md.
 
 import { call } from "./bridge.js";
 
