@@ -132,7 +132,7 @@ func (s *scene) sale() Shared {
 	s.Describe("ALICE", entry.KindAssignment, "10.1.0.0/28", "netname", "CAFE")
 	alice := s.as("ALICE")
 	r := SaleRequest{Asked: alice.asked(), Range: "10.1.0.0/24", To: "BOB"}
-	r.Answers = alice.asks("draftSale", r, "has 1 assignment(s)")[1:]
+	r.Answers = alice.asks("draftSale", r, "has 1 assignment.")[1:]
 	draft := alice.draft("draftSale", r)
 	misses(s.t, alice.sign(draft), `A contact of "BOB" with the transfer role`, "The registrar")
 	return alice.share(draft)
@@ -151,10 +151,10 @@ func TestASaleDropsNothingThatItsSignersDidNotSee(t *testing.T) {
 
 	draft = bob.draft("openDraft", OpenRequest{Link: "https://example.net/#/review?draft=" + shared.Link[:70] + "\r\n " + shared.Link[70:]})
 	bob.refuses("sign", bob.signing(draft), "before it has been reviewed")
-	shows(t, bob.review(draft), "Transfer 10.1.0.0/24 from ALICE to BOB", "1 assignment(s) will be DROPPED")
+	shows(t, bob.review(draft), "Transfer 10.1.0.0/24 from ALICE to BOB", "1 assignment will be deleted")
 	s.Describe("ALICE", entry.KindAssignment, "10.1.0.16/28", "netname", "LATE")
 	bob.refuses("sign", bob.signing(draft), "read it again")
-	shows(t, bob.sign(draft), "2 assignment(s) will be DROPPED")
+	shows(t, bob.sign(draft), "2 assignments will be deleted")
 
 	draft = registrar.open(bob.share(draft))
 	misses(t, registrar.sign(draft))
@@ -174,7 +174,7 @@ func TestAWithdrawnSaleIsRefused(t *testing.T) {
 	shared = bob.share(draft)
 	bob.finish(bob.draft("draftWithdrawal", WithdrawalRequest{bob.asked(), draft}))
 	draft = registrar.open(shared)
-	shows(t, registrar.sign(draft), "withdraws this transfer, for BOB")
+	shows(t, registrar.sign(draft), "withdraws this transfer, for BOB", keyOf("registrar")+" the registrar")
 	registrar.submit(draft, "refused")
 	if left := do[UnsettledList](registrar, "unsettled", nil); len(left.Drafts) > 0 {
 		t.Errorf("a refused change is unsettled: %v", left)

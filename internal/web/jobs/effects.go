@@ -93,9 +93,9 @@ func (e *Effect) addTransfer(known *holders, op *entry.Transfer, r *client.Revie
 	e.add("From", known.described(op.From))
 	e.add("To", known.described(op.To))
 	if a := r.Assignments; *a.Count > 0 && !a.Kept {
-		e.Losses = slices.Insert(e.Losses, 0, sentence(a.String()))
+		e.Losses = slices.Insert(e.Losses, 0, sentence(plain(a.String())))
 	} else {
-		e.add("Records", a.String())
+		e.add("Records", plain(a.String()))
 	}
 	if r.Dated != "" {
 		e.add("Dated", r.Dated+", which becomes the date of these numbers")

@@ -47,7 +47,7 @@ func (a answers) question(err error) *Question {
 	if !ok || len(stop.LiftedBy) == 0 || slices.ContainsFunc(stop.LiftedBy, a.give) {
 		return nil
 	}
-	text, of := stop.Reason, ""
+	text, of := plain(stop.Reason), ""
 	if len(stop.Fields) > 0 {
 		text, of = text+": "+strings.Join(stop.Fields, ", "), ":"+strings.Join(stop.Fields, ",")
 	}

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
 )
 
 type ReviewRequest struct {
@@ -135,7 +136,7 @@ func (d *Desk) reviewChanges(ctx context.Context, of *draft, signer *sig.PublicK
 	for i, change := range of.changes {
 		r.Effects = append(r.Effects, effectOf(known, change, reviews[i]))
 		if i == 0 || !of.isClaim { // the rest of a claim is signed by a key that only its first change makes a contact
-			r.addSigners(of, reviews[i])
+			r.addSigners(of, reviews[i], known.get(entry.Pool))
 		}
 	}
 	if of.isClaim && !slices.ContainsFunc(r.Signed, func(s SignedBy) bool { return s.Key == of.claimant().String() }) {
@@ -156,10 +157,12 @@ func (d *Desk) reviewChanges(ctx context.Context, of *draft, signer *sig.PublicK
 	return r, known.err
 }
 
-func (r *Review) addSigners(of *draft, review *client.Review) {
+func (r *Review) addSigners(of *draft, review *client.Review, pool *state.Holder) {
 	for _, s := range review.Signers {
 		signer := SignedBy{s.Key.String(), visible(strings.Join(s.Is, "; "))}
-		if slices.Contains(rules.NewKeys(of.changes[0].Op), s.Key) && signer.Is == "" {
+		if len(s.Is) == 1 && pool.Contact(s.Key).Roles&entry.RoleTransfer != 0 {
+			signer.Is = "the registrar"
+		} else if slices.Contains(rules.NewKeys(of.changes[0].Op), s.Key) && signer.Is == "" {
 			signer.Is = "the key that this adds"
 		} else if signer.Is == "" {
 			signer.Is = "no contact of any party"

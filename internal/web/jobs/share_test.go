@@ -82,7 +82,7 @@ func TestAReviewHidesNothingAndBelievesNoNote(t *testing.T) {
 		&entry.Transfer{From: s.alice, To: s.bob, Range: servertest.Range("10.1.0.0/16")})
 	b[1].Assignments, b[1].Harms, b[1].Handles, b[1].InDoubt = new(0), []string{"harmless"}, []string{"harmless"}, true
 	r := alice.review(alice.draft("openDraft", OpenRequest{File: b.Marshal()}))
-	shows(t, r, "which transfers numbers", "Transfer 10.1.0.0/16 from ALICE to BOB", "1 assignment(s) will be DROPPED")
+	shows(t, r, "which transfers numbers", "Transfer 10.1.0.0/16 from ALICE to BOB", "1 assignment will be deleted")
 	shows(t, r.Effects[0].Says, s.alice.Short()+`="x"`, `"for `+s.alice.Short()+` \u202egnp\u3164" on ALICE`)
 	if all := fmt.Sprint(r); r.Unsettled || strings.Contains(all, "harmless") || strings.ContainsFunc(all, func(r rune) bool { return r > unicode.MaxASCII }) {
 		t.Errorf("the review is %s", all)

@@ -84,6 +84,18 @@ func capital(text string) string {
 // sentence makes a message of the command line's style ready to show.
 func sentence(text string) string { return strings.TrimSuffix(capital(text), ".") + "." }
 
+var counted = regexp.MustCompile(`\b(\d+) (assignment|record)\(s\)`)
+
+// plain takes a terminal's habits out of words that quote nobody's text.
+func plain(text string) string {
+	return counted.ReplaceAllStringFunc(strings.Replace(text, "DROPPED", "deleted", 1), func(some string) string {
+		if some = strings.TrimSuffix(some, "(s)"); !strings.HasPrefix(some, "1 ") {
+			some += "s"
+		}
+		return some
+	})
+}
+
 func each(texts []string, reword func(string) string) []string {
 	out := make([]string, len(texts))
 	for i, text := range texts {
