@@ -17,7 +17,6 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/web/bridge"
@@ -88,8 +87,10 @@ func (w *watches) plan(ctx context.Context, request ChangesRequest) (p plan, err
 		return p, fmt.Errorf("this browser's note of what was last confirmed is damaged, so list everything, and confirm that: %w", err)
 	}
 	p.size = w.client.Head().Tree.Size
-	// A recovery can put other entries at a position's indexes, and only a watch from that position knows which were seen.
-	if p.since.Next > 0 && (p.bytes() <= baseBytes || w.recoveredSince(p.since)) || p.holder.ID == entry.Pool {
+	if w.gaveUpSince(p.since) {
+		p.since, p.confirmed = watch.Position{}, time.Time{}
+	}
+	if p.since.Next > 0 && p.bytes() <= baseBytes || p.holder.ID == entry.Pool {
 		return p, nil
 	}
 	if base := watch.NewestBase(ctx, w.client, watch.Options{}); base > p.since.Next && base != w.baseFailed.Load() {
@@ -98,9 +99,11 @@ func (w *watches) plan(ctx context.Context, request ChangesRequest) (p plan, err
 	return p, ctx.Err()
 }
 
-func (w *watches) recoveredSince(p watch.Position) bool {
+// gaveUpSince reports whether a recovery has given up entries on which a position may rest. It could then
+// lack numbers that a lost sale had taken, and other entries could stand at the indexes that were confirmed.
+func (w *watches) gaveUpSince(p watch.Position) bool {
 	chain := w.client.Chain()
-	return history.RecoveredBetween(chain, p.Epoch, chain.Current().Number)
+	return p.Next > 0 && chain.GaveUpBetween(p.Epoch, chain.Current().Number)
 }
 
 func (w *watches) path(holder entry.HolderID) string { return filepath.Join(w.dir, holder.String()) }
@@ -211,7 +214,7 @@ func (w *watches) read(caller context.Context, p plan) (*findings, error) {
 		return nil, context.Cause(ctx)
 	case bridge.KindOf(err) == bridge.Alarm:
 		return nil, err
-	case found.skipBelow > 0 && w.recoveredSince(p.since):
+	case w.gaveUpSince(p.since):
 		return nil, errors.New("the registry was recovered while the list was read: ask again")
 	}
 	found.reached, found.unfinished = positions[0], err

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client/watch"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/crypto/merkle"
@@ -153,6 +154,32 @@ func TestALongReadIsAskedAboutWithItsSize(t *testing.T) {
 	} {
 		if cost := p.cost(); !cost.Costly || !strings.Contains(cost.Says, want) {
 			t.Errorf("want %q, got %+v", want, cost)
+		}
+	}
+}
+
+func TestALaterRecoverysRevisionsAreShownThoughTheirEntriesWereConfirmed(t *testing.T) {
+	f := &findings{skipBelow: 10}
+	for _, e := range []watch.Event{{Index: 3}, {Index: 5, Recovery: true}, {Index: 3, Revised: true}, {Index: 9}, {Index: 10, Recovery: true}, {Index: 9, Revised: true}} {
+		_ = f.take(e)
+	}
+	if len(f.events) != 2 || f.events[0].Index != 10 || !f.events[1].Revised {
+		t.Errorf("%v", f.events)
+	}
+}
+
+func TestARecoveryThatGaveEntriesUpEndsAConfirmation(t *testing.T) {
+	m, tab := watching(t)
+	w := tab()
+	must(w.confirm(t.Context(), ConfirmRequest{must(w.changes(t.Context(), alices)).Confirm}))
+	for _, givesUp := range []bool{false, true} {
+		m.Recover(func(r *trust.Record) {
+			if givesUp {
+				r.Abandoned = []checkpoint.Tree{{Size: m.Size() + 5, Root: checkpoint.Hash{1}}}
+			}
+		})
+		if cost := must(w.cost(t.Context(), alices)); cost.Confirmed.IsZero() != givesUp {
+			t.Errorf("after a recovery that gives up (%t): %+v", givesUp, cost)
 		}
 	}
 }

@@ -32,7 +32,7 @@ type findings struct {
 func (f *findings) take(e watch.Event) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if e.Index < f.skipBelow {
+	if e.Index < f.skipBelow && len(f.events) == 0 { // A later recovery revises earlier entries.
 		return nil
 	}
 	f.events = append(f.events, e)
