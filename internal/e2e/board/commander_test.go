@@ -29,6 +29,7 @@ func TestACommanderIsToldOfAThiefInItsSlotAndHasAWayOut(t *testing.T) {
 	s.Expect(thief.run(3, recoverArgs()...), "SOMEONE ELSE")
 	waiting.await(`SOMEONE ELSE is writing .* a trustee's key`)
 	for trustee.status().Words != words { // the commander posts again
+		s.pause()
 	}
 	waiting.interrupt()
 	waiting.await("taking the proposal out")

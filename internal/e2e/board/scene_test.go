@@ -20,12 +20,23 @@ import (
 func TestMain(m *testing.M) { site.Main(m) }
 
 // A scene is a registry of one replica, 4 witnesses and 3 mirrors. Three of its five trustees are a quorum.
-type scene struct{ *site.Site }
+type scene struct {
+	*site.Site
+	began time.Time
+}
 
 func newScene(t *testing.T) scene {
 	testenv.Slow(t)
 	t.Parallel()
-	return scene{site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 4, Quorum: 3, Mirrors: 3})}
+	return scene{site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 4, Quorum: 3, Mirrors: 3}), time.Now()}
+}
+
+// pause is for a loop that waits for something to come true.
+func (s scene) pause() {
+	s.Helper()
+	if time.Sleep(20 * time.Millisecond); time.Since(s.began) > 2*hung {
+		s.Fatal("it never comes true")
+	}
 }
 
 // A party is someone's machine. Its commands run in a directory that begins with only "trust" and "mine.key".
@@ -54,7 +65,7 @@ func (p party) run(status int, args ...string) string {
 }
 
 // status runs `incident status`.
-func (p party) status() (s struct {
+func (p party) status() (s *struct {
 	board.Status
 	Proposals []board.Status
 	Warnings  []string
