@@ -63,3 +63,44 @@ func TestWithoutTheMailboxAFenceThatIsOnItsWayOutlastsAChangeOfProposal(t *testi
 		t.Errorf("fenced by files: %+v", got)
 	}
 }
+
+func TestAScriptCollectsSignaturesFromTheMailboxAndFromFiles(t *testing.T) {
+	s := newScene(t)
+	commander, onlooker, byFile := s.operator(), s.trustee(4), s.trustee(2)
+	attending := []*program{s.trustee(0).attend(), s.trustee(1).attend(), s.trustee(3).attend()}
+	post := func() string {
+		r := commander.start(recoverArgs()...)
+		defer r.exits(3)
+		return r.words()
+	}
+	awaitSigned := func(n int) {
+		for len(onlooker.status().Signed()) < n {
+			s.pause()
+		}
+	}
+	signByFile := func(name, words string) {
+		commander.hand("audit/"+name, byFile, name)
+		s.Expect(byFile.run(0, "trustee", "sign", name, "--trust", "trust", "--key", "mine.key", "--yes"), words)
+		byFile.hand(name, commander, "audit/signed/"+name)
+	}
+
+	words := post()
+	attending[0].signs(fenceQuestion, words)
+	attending[1].signs(fenceQuestion, words)
+	awaitSigned(2)
+	signByFile("fence", words)
+
+	words = post()
+	attending[0].signs(recordQuestion, words)
+	awaitSigned(1)
+	// That trustee can sign no other record, and so far only the mailbox knows it.
+	s.Expect(commander.run(1, recoverArgs("--replica", "https://elsewhere.example")...), "record of epoch 2 has been signed")
+	attending[1].signs(recordQuestion, words)
+	awaitSigned(2)
+	signByFile("record", words)
+	s.Expect(commander.run(0, recoverArgs()...), "Epoch 2 is open")
+	commander.run(0, "verify", "--trust", "trust", "audit/certificate")
+	if got := commander.status(); got.Stage != board.Complete || len(got.Signed()) != 3 { // whose key the recovery has retired
+		t.Errorf("afterwards: %+v", got)
+	}
+}
