@@ -52,15 +52,19 @@ func (g *guide) add(who, what string, commands ...string) {
 func (g *guide) write(w io.Writer) {
 	fmt.Fprintf(w, "\n%s\n", g.Done)
 	if g.Board != nil {
-		fmt.Fprintf(w, "%s\nOnly for a trustee who cannot use the mailbox:\n", commander.Instructions(g.Board, g.waits))
-	} else if g.Words != "" {
-		fmt.Fprintf(w, "Read its words aloud to the trustees: %s\n", g.Words)
+		fmt.Fprintf(w, "Steps 1 to %d are only for a trustee who cannot use the mailbox.\n", fileSteps)
 	}
 	for i, s := range g.Steps {
 		fmt.Fprintf(w, "\n%d. %s: %s\n", i+1, s.Who, s.What)
 		for _, command := range s.Commands {
 			fmt.Fprintf(w, "\n     %s\n", command)
 		}
+	}
+	// The words come last, so that they are on the screen while the command waits.
+	if g.Board != nil {
+		fmt.Fprintf(w, "\n%s\n", commander.Instructions(g.Board, g.waits))
+	} else if g.Words != "" {
+		fmt.Fprintf(w, "\nRead its words aloud to the trustees: %s\n", g.Words)
 	}
 }
 
@@ -73,6 +77,9 @@ func (w guidedWait) Error() string {
 }
 
 func (w guidedWait) Unwrap() error { return w.Waiting }
+
+// fileSteps is how many steps a waitingGuide begins with: send, sign and bring back.
+const fileSteps = 3
 
 // waitingGuide is for the two stops at which the trustees sign. order and posted may be nil.
 func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, moved trust.Addresses, order client.Bundle, posted *board.Status) (*guide, error) {
@@ -113,7 +120,7 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 		send += " Each check needs the receipts too, from its start: they may hold entries that no copy has."
 	}
 	g.add("You", send)
-	if words[1] == "sign" && !f.fenceAnyway {
+	if words[1] == "sign" && !f.fenceAnyway && posted == nil {
 		ready := []string{"trustee", "check", recovery.RecordFile, "--wait", "--trust", "trust", "--dir", "mine", "--key", "mine.key"}
 		ready = append(ready, f.receiptFlags()...)
 		if f.ruling != "" {

@@ -154,7 +154,10 @@ func runUpkeep(ctx context.Context, job upkeep.Job, desk *commander.Desk) (*trus
 			job.Log.Printf("%s", upkeepInstructions(waiting, desk))
 		}
 		if copies == nil && desk.Waits {
-			copies = desk.Await(ctx, waiting, func() {}, func() bool { return false })
+			copies = desk.Await(ctx, waiting, func() {}, desk.IsOvertaken)
+		}
+		if copies == nil && desk.IsOvertaken() {
+			return nil, fmt.Errorf("another recovery or upkeep has closed epoch %d meanwhile: if this change is still wanted, run it with a new --dir", waiting.Chain.Current().Number)
 		}
 		if copies == nil {
 			return nil, failure

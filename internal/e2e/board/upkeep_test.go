@@ -56,7 +56,9 @@ func TestTrusteesSeeAWitnessReplacedBeforeTheyStopWrites(t *testing.T) {
 	commander.newWitness("successor", "witness-4")
 	upkeep := commander.start(append(args, "--wait")...)
 	words = upkeep.words()
-	upkeep.await("The commander reads the words aloud, and 3 more")
+	for onlooker.status().Words != words || onlooker.status().LacksReady() > 0 {
+		s.pause()
+	}
 	got := onlooker.status() // with the key of one who attends
 	if got.Stage != board.Proposed || got.Words != words || len(got.Ready()) != 3 || got.Signed() != nil {
 		t.Errorf("before the fence: %+v", got)
@@ -70,7 +72,10 @@ func TestTrusteesSeeAWitnessReplacedBeforeTheyStopWrites(t *testing.T) {
 	}
 
 	words = upkeep.words()
-	if got := commander.status(); got.Stage != board.Drafted || got.Words != words || got.Signed() != nil {
+	for commander.status().Stage != board.Drafted {
+		s.pause()
+	}
+	if got := commander.status(); got.Words != words || got.Signed() != nil {
 		t.Errorf("before the record: %+v", got)
 	}
 	for _, a := range attending {
@@ -84,4 +89,15 @@ func TestTrusteesSeeAWitnessReplacedBeforeTheyStopWrites(t *testing.T) {
 	if got := onlooker.status(); got.Stage != board.Complete || got.Epoch != 2 || !slices.Equal(got.Signed(), []string{"trustee-1", "trustee-2", "trustee-3"}) {
 		t.Errorf("afterwards: %+v", got)
 	}
+}
+
+func TestAWaitingUpkeepEndsOnceAnotherHasClosedItsEpoch(t *testing.T) {
+	s := newScene(t)
+	commander := s.operator()
+	waiting := commander.start(commander.upkeepArgs("change", "--newest-record", "--wait")...)
+	waiting.words()
+	if output, status := s.Upkeep("--newest-record"); status != 0 {
+		t.Fatal(output)
+	}
+	s.Expect(waiting.exits(1), "has closed epoch 1 meanwhile")
 }

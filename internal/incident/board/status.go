@@ -71,6 +71,11 @@ func (s *Status) Ready() []string { return s.names(func(t Trustee) bool { return
 // Signed names those who have signed the newest statement.
 func (s *Status) Signed() []string { return s.names(func(t Trustee) bool { return t.Signed }) }
 
+// LacksReady is how many more trustees must get ready for a quorum to be, counting those who have signed.
+func (s *Status) LacksReady() int {
+	return max(0, s.Quorum-len(s.names(func(t Trustee) bool { return t.Ready || t.Signed })))
+}
+
 // IsAttended reports whether any trustee has a letter in the mailbox.
 func (s *Status) IsAttended() bool {
 	return s.names(func(t Trustee) bool { return t.State != Absent }) != nil
@@ -203,14 +208,13 @@ func (r PostedReply) standing(proposal, record trust.Hash, lags bool, now time.T
 
 func (s *Status) next(call *Call) string {
 	lacking := s.Quorum - len(s.Signed())
-	willing := s.names(func(t Trustee) bool { return t.Ready || t.Signed })
 	switch {
 	case s.Stage == None:
 		return "Nothing is proposed."
 	case s.Stage == Complete:
 		return fmt.Sprintf("The %s is complete: epoch %d is open, and nothing more is proposed.", s.Kind, s.Epoch)
-	case s.Stage == Proposed && len(willing) < s.Quorum && !call.Proposal.FenceAnyway:
-		return fmt.Sprintf("%d more of the trustees must get ready, with `cadastre trustee attend`. Nothing is fenced.", s.Quorum-len(willing))
+	case s.Stage == Proposed && s.LacksReady() > 0 && !call.Proposal.FenceAnyway:
+		return fmt.Sprintf("%d more of the trustees must get ready, with `cadastre trustee attend`. Nothing is fenced.", s.LacksReady())
 	case s.Stage == Proposed:
 		return fmt.Sprintf("The commander reads the words aloud, and %d more of the trustees sign the fence. Writes then stop.", lacking)
 	case s.Stage == Fenced && call == nil:

@@ -130,6 +130,9 @@ func (d *Desk) Await(ctx context.Context, w *ceremony.Waiting, meanwhile func(),
 	return nil
 }
 
+// IsOvertaken reports whether a quorum of mirrors says that the epoch of the posted call has closed.
+func (d *Desk) IsOvertaken() bool { return d.session != nil && d.session.isClosed.Load() }
+
 // Status says where the posted call stands, or is nil if the trustees cannot read it.
 func (d *Desk) Status() *board.Status {
 	if d.problem() != nil {

@@ -34,19 +34,19 @@ func (n *narrator) begin(s *board.Status) {
 }
 
 func (n *narrator) tell(s *board.Status) {
+	wasReady := n.last.LacksReady() == 0
 	for i, t := range s.Trustees {
 		before := n.last.Trustees[i]
-		but := before
-		but.Detail = t.Detail
-		if t != but || t != before && time.Since(n.toldAt[i]) > progressEvery {
+		progressed := before
+		progressed.Detail = t.Detail
+		if t != progressed || t != before && time.Since(n.toldAt[i]) > progressEvery {
 			n.log.Printf("%s: %s", t.Name, t)
 			n.last.Trustees[i], n.toldAt[i] = t, time.Now()
 		}
 	}
-	if s.Next != n.last.Next && (s.Stage == board.Proposed || s.Stage == board.Drafted) {
-		n.log.Printf("%s The words: %s", s.Next, s.Words)
+	if s.Stage == board.Proposed && !wasReady && s.LacksReady() == 0 {
+		n.log.Printf("A quorum is ready. Read the words aloud: %s", s.Words)
 	}
-	n.last.Next = s.Next
 }
 
 // warnOfOthers says who else acts as a commander. letters are all but the session's own, and drafter marks those of earlier runs.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/internal/base/progress"
@@ -35,6 +36,8 @@ type session struct {
 	log   *progress.Log
 	// news has a value once the board has changed.
 	news chan struct{}
+	// isClosed says that a quorum of mirrors has seen the next epoch open.
+	isClosed atomic.Bool
 
 	running context.Context
 	stop    context.CancelFunc
@@ -111,6 +114,7 @@ func (s *session) follow() {
 }
 
 func (s *session) see(view mailbox.View) {
+	s.isClosed.Store(view.Closed >= s.chain.Current().Config.Mirrors.Quorum)
 	if view.Answered == 0 {
 		return
 	}
@@ -257,7 +261,7 @@ func (s *session) status() *board.Status {
 
 // close takes back a proposal whose fence lacks a quorum, if withdraws is set.
 func (s *session) close(withdraws bool) {
-	if status := s.status(); withdraws && status != nil && status.Stage == board.Proposed && s.problem() == nil {
+	if status := s.status(); withdraws && status != nil && status.Stage == board.Proposed && s.problem() == nil && !s.isClosed.Load() {
 		s.mu.Lock()
 		s.call = nil
 		s.send(nil)
