@@ -66,7 +66,7 @@ func TestTrusteesSeeAWitnessReplacedBeforeTheyStopWrites(t *testing.T) {
 	s.Enrol(s.Client(), "BEFORE")
 	for _, a := range attending {
 		a.await(regexp.QuoteMeta("Words:  " + words))
-		s.Expect(a.text(), `- Witness: .*witness-4`, `\+ Witness: .*successor`)
+		s.Expect(a.text(), `\n- .*witness-4`, `\n\+ .*successor`)
 		a.await(fenceQuestion)
 		a.say("yes")
 	}
