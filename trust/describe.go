@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -150,7 +151,7 @@ func (g Group) describe(t *text) {
 // Changes lists how next differs from c, as lines that start with - or +. One
 // swapped key among a thousand is not something that a reader would spot.
 func (c *Config) Changes(next *Config) []string {
-	before, after := strings.Split(c.Describe(), "\n"), strings.Split(next.Describe(), "\n")
+	before, after := c.linesWithRoles(), next.linesWithRoles()
 	var changes []string
 	for _, l := range before {
 		if !slices.Contains(after, l) {
@@ -163,4 +164,19 @@ func (c *Config) Changes(next *Config) []string {
 		}
 	}
 	return changes
+}
+
+// linesWithRoles are those of Describe, with its role before each member. Away from its heading, a mirror's line would pass for a witness's.
+func (c *Config) linesWithRoles() []string {
+	roles := map[string]string{"Trustees": "Trustee:", "Witnesses": "Witness:", "Mirrors": "Mirror:"}
+	lines, role := strings.Split(c.Describe(), "\n"), ""
+	for i, l := range lines {
+		if member, isIndented := strings.CutPrefix(l, "  "); !isIndented {
+			heading, _, _ := strings.Cut(l, ":")
+			role = roles[heading]
+		} else if !strings.HasPrefix(member, " ") {
+			lines[i] = fmt.Sprintf("%-16s %s", role, member)
+		}
+	}
+	return lines
 }

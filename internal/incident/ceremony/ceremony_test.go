@@ -44,7 +44,7 @@ func TestSwappedWitnessKeyIsPointedOut(t *testing.T) {
 	record := tt.Recovery(chain.Current(), log.Tree(10))
 	record.Config.Witnesses.Members[17].Key = tt.Key("thief").Public()
 	r, err := ceremony.NewReview(record, chain)
-	if err != nil || len(r.Changes) != 4 || !strings.Contains(r.String(), "+   "+tt.Key("thief").Public().String()) {
+	if err != nil || len(r.Changes) != 4 || !strings.Contains(r.String(), "+ Witness:         "+tt.Key("thief").Public().String()) {
 		t.Fatal(r, err)
 	}
 }
