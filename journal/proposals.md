@@ -22,7 +22,7 @@ With a quorum of keys at hand nobody is shown anything, and the reason stays pla
 
 ## The drafter's key
 
-The first design had none. But a thief with the operator's key could then wait until the trustees had confirmed a proposal by voice, and post under it a record that differs by one spare answer. Only the second comparison of words would catch that, and a trustee who signs it can sign no other. So the proposal names a key that stays in the commander's directory, and signs every letter. The new log key would have done for a recovery, but an upkeep's commander does not hold one.
+The first design, 6f7c0705, had none. But a thief with the operator's key could then wait until the trustees had confirmed a proposal by voice, and post under it a record that differs by one spare answer. Only the second comparison of words would catch that, and a trustee who signs it can sign no other. So the proposal names a key that stays in the commander's directory, and signs every letter. The new log key would have done for a recovery, but an upkeep's commander does not hold one.
 
 That key also tells a command's own earlier runs from a thief in its slot. The mailbox alone cannot, since each run has a new deputy.
 
@@ -59,4 +59,8 @@ Ten words of the EFF's long list carry 129 bits. BIP 39 would take twelve. A tes
 
 ## The stop
 
-STOP
+[Replacing a witness](../docs/figures.md#replacing-a-witness) stops writes for 1.1 s with real `attend`s, against a target of 10 s. Files that a script signs in place take 0.9 s, so the mailbox costs 0.2 s and saves the carrying. In one run with a frozen mirror, 0.09 s passed from the record's posting to its third signature. These runs had no delay on their links.
+
+## What the first run showed
+
+The words stood above the file steps and five replicas' commands, and so had left the screen when they were needed. They now come last. Repeating them with every signature buried the trustees' lines, so they are repeated once, when a quorum is ready.

@@ -24,7 +24,7 @@ func TestACommanderIsToldOfAThiefInItsSlotAndHasAWayOut(t *testing.T) {
 	if got := commander.status(); got.Stage != board.Proposed || got.Words != words {
 		t.Errorf("the commander reads %q, and the status is %+v", words, got)
 	}
-	s.Expect(waiting.text(), "!WARNING") // neither its own earlier run nor the status is a thief
+	s.Expect(waiting.text(), "!SOMEONE ELSE") // neither its own earlier run nor the status is a thief
 
 	s.Expect(thief.run(3, recoverArgs()...), "SOMEONE ELSE")
 	waiting.await(`SOMEONE ELSE is writing .* a trustee's key`)

@@ -48,14 +48,14 @@ func TestTrusteesSeeAWitnessReplacedBeforeTheyStopWrites(t *testing.T) {
 		s.pause()
 	}
 	s.Expect(commander.run(3, args...), "trustee-1 +ready, signed the fence", "has 1 of the 3 signatures")
-	for _, a := range attending[1:] {
-		a.kill()
-	}
-	attending[1], attending[2] = s.trustee(1).attend(), s.trustee(2).attend()
 
 	commander.newWitness("successor", "witness-4")
 	upkeep := commander.start(append(args, "--wait")...)
 	words = upkeep.words()
+	for _, a := range attending[1:] { // whose question was on the screen
+		a.await(whichQuestion)
+		a.say(words)
+	}
 	for onlooker.status().Words != words || onlooker.status().LacksReady() > 0 {
 		s.pause()
 	}
@@ -65,10 +65,7 @@ func TestTrusteesSeeAWitnessReplacedBeforeTheyStopWrites(t *testing.T) {
 	}
 	s.Enrol(s.Client(), "BEFORE")
 	for _, a := range attending {
-		a.await(regexp.QuoteMeta("Words:  " + words))
-		s.Expect(a.text(), `\n- .*witness-4`, `\n\+ .*successor`)
-		a.await(fenceQuestion)
-		a.say("yes")
+		s.Expect(a.signs(fenceQuestion, words), `- Witness: .*witness-4`, `\+ Witness: .*successor`, "!mistake")
 	}
 
 	words = upkeep.words()
@@ -81,7 +78,7 @@ func TestTrusteesSeeAWitnessReplacedBeforeTheyStopWrites(t *testing.T) {
 	for _, a := range attending {
 		a.signs(recordQuestion, words)
 	}
-	s.Expect(upkeep.exits(0), "Epoch 2 is open", "!WARNING")
+	s.Expect(upkeep.exits(0), "Epoch 2 is open", "!SOMEONE ELSE")
 	for _, a := range attending {
 		a.exits(0)
 	}
