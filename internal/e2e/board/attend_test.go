@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/node/mailbox"
@@ -250,4 +251,18 @@ func TestTrusteesGetReadyThoughEntriesAreLostOrOnlyInTheCommandersReceipt(t *tes
 		}
 	}
 	recovering.exits(0)
+}
+
+func TestTheFirstScreenShowsAForgeryInARoundWhoseNoteNoMirrorWasSent(t *testing.T) {
+	s := newScene(t)
+	s.Enrol(s.Client(), "ACME")
+	s.StopReplicas()
+	s.Forge(s.Replicas[0].Dir, true, func(in *intruder.Intruder) {
+		site.Must(in.Log(&entry.AddNumbers{Range: site.Block("198.51.100.0/24")}, site.Keys{sig.GenerateKey()}))
+	})
+	commander, trustee := s.party(s.Keys.Registrars[0]), s.trustee(0) // who is not let into the mailbox
+	commander.run(3, recoverArgs()...)
+	s.Check(os.Mkdir(trustee.path("mine"), 0o700))
+	commander.hand("audit/fence", trustee, "mine/fence")
+	s.Expect(trustee.attend().await(fenceQuestion), "Undone: 1 proven forgery")
 }
