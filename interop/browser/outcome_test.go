@@ -62,7 +62,7 @@ func TestAnUnknownOutcomeOutlastsAReloadAndIsMadeOnce(t *testing.T) {
 	}
 	size := l.honest.View().Tree.N
 	b.open("") // while it is still trying
-	b.sees(banner, "route-as64496")
+	b.sees(banner, "Settle: Let AS64496 announce 10.1.0.0/24")
 	other := b.newTab().open("")
 	other.sees(banner)
 	other.inspect("unsettled")

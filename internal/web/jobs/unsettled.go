@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/custody"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/internal/web/bridge"
 )
 
@@ -32,7 +33,7 @@ func (d *Desk) unsettled(context.Context, bridge.Nothing) (UnsettledList, error)
 	for len(changes) > 0 {
 		n := lengthOfClaim(changes)
 		kept := &draft{changes: slices.Clone(changes[:max(n, 1)]), isClaim: n > 0}
-		list.Drafts = append(list.Drafts, Unsettled{d.putNoted(kept), capital(changes[0].Op.String())})
+		list.Drafts = append(list.Drafts, Unsettled{d.putNoted(kept), headline.Of(changes[0].Op)})
 		changes = changes[len(kept.changes):]
 	}
 	return list, err

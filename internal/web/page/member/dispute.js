@@ -72,7 +72,7 @@ export function disputing(holder, entries, marked) {
 
   /** @param {Entry} entry */
   const mark = (entry) => {
-    if (!entry.id) return null; // a recovery
+    if (!entry.id || entry.level === "undone") return null; // a recovery, or its word on a change
     const { node, control } = checkbox("This was not me", { ariaLabel: `This was not me: entry ${entry.index}` });
     control.onchange = () => (control.checked ? disowned.add(entry) : disowned.delete(entry), update());
     return node;

@@ -1,7 +1,7 @@
 // What becomes of a signed draft: it is submitted, or passed on.
 
 import { call } from "../bridge.js";
-import { card, list, notice, p, row } from "../ui/blocks.js";
+import { card, folded, list, notice, p, row } from "../ui/blocks.js";
 import { save } from "../ui/files.js";
 import { action, button, copyable } from "../ui/forms.js";
 import { buttonLink } from "../ui/links.js";
@@ -36,6 +36,8 @@ export async function submit(draft, show, answers = []) {
     show([
       notice(tone, title, p(sentence(says)), list(details)),
       !(outcome in outcomes) && again("Settle it"),
+      // After a hold or a pause the same draft may pass, and gathering its signatures may have taken days.
+      outcome === "refused" && folded("Try it again, or keep it", again("Submit again"), await passOn(draft, "Keep it for later")),
       row(
         receipts.map(({ name, data }, i) =>
           button(receipts.length > 1 ? `Save receipt ${i + 1}` : "Save the receipt", () => save(name, data)),

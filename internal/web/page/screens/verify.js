@@ -14,6 +14,19 @@ async function attachment(file) {
   return { name: file.name, data: await contentOf(file) };
 }
 
+/**
+ * Lays out what `cadastre verify` prints, so that a line keeps its indent when it wraps.
+ * @param {string} text
+ */
+function report(text) {
+  const line = (/** @type {string} */ line) => {
+    const depth = Math.min(2, Math.ceil((line.length - line.trimStart().length) / 2));
+    return el("p", `depth-${depth}`, line.trim());
+  };
+  const paragraphs = text.trim().split("\n\n");
+  return paragraphs.map((paragraph) => el("div", "report", paragraph.split("\n").map(line)));
+}
+
 /** @type {import("../ui/links.js").Screen} */
 export const verify = () => {
   const certificates = fileField("Certificates", { multiple: true, help: "Choose these first, and then the receipt or the saved answer." });
@@ -23,7 +36,7 @@ export const verify = () => {
       file: await attachment(file),
       certificates: await Promise.all(Array.from(certificates.control.files ?? [], attachment)),
     });
-    return [notice(tones[outcome], title, hint(quoted(file.name))), card("What it shows", el("pre", "", text))];
+    return [notice(tones[outcome], title, hint(quoted(file.name))), card("What it shows", report(text))];
   };
   return [
     heading("Verify a file", "Check a receipt, a saved answer, a recovery’s certificate or a notice. The file does not leave this device."),

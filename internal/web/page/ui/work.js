@@ -24,7 +24,9 @@ export const work = new EventTarget();
 export function failure(error) {
   const { kind, message } = Object(error);
   const [tone, title] = failures[kind] ?? ["danger", "That did not work"];
-  const shown = notice(tone, title, p(sentence(String(message ?? error))));
+  // The client's own words for an alarm name a file that only it can open.
+  const says = kind === "alarm" ? "The notice at the top of this page says why, and has the evidence." : String(message ?? error);
+  const shown = notice(tone, title, p(sentence(says)));
   shown.role = "alert";
   return shown;
 }
