@@ -60,7 +60,7 @@ func TestOnlyTheRightKeysAreAdmitted(t *testing.T) {
 	})
 	for _, path := range []string{site.AllDocuments, fmt.Sprintf("/archive/documents/%d/%s", doc.Index, doc.Hash)} {
 		expect("replica "+path, "mirror trustee log operator", func(k *sig.PrivateKey) bool { return leaks(s.SignedRequest(replica.URL, k, "GET", path, nil)) })
-		expect("mirror "+path, "mirror trustee log", func(k *sig.PrivateKey) bool { return leaks(s.SignedRequest(mirror.URL, k, "GET", path, nil)) })
+		expect("mirror "+path, "mirror trustee log operator", func(k *sig.PrivateKey) bool { return leaks(s.SignedRequest(mirror.URL, k, "GET", path, nil)) })
 	}
 	for _, path := range []string{"/add-documents", "/rewind"} {
 		expect("mirror "+path, "log", func(k *sig.PrivateKey) bool {
