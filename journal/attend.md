@@ -36,6 +36,7 @@ Two rules for rivals failed on paper. If a named draft hides all others, a thief
 - **The first screen missed the theft.** A waiting check stopped at the newest note that mirrors show, and they get a round's note only with the next round, or never from an intruder. It said "0 changes undone" for a sale in the last round. It now puts that note together from the cosigners, as a sitting does. That asks each of them once more, so only a turn with a new ruling does it.
 - **A check never got ready if the ruling gave entries up**, or if only the commander's receipt proved the head. With files, people had signed the fence regardless. With `attend` nobody would have been asked.
 - **A wrong guess:** that mirrors show a new epoch once it opens. They do so only once replicas serve, so every `attend` hung. It asks the witnesses now.
+- Repeating the tests showed two rare faults. A kill just after the fence's signature lost the note of its screen, so that is now written first. And a `Standby` that was started again while it still saved its progress crashed.
 - `cosigners.Learn` waits out a frozen cosigner while an epoch is fenced, which delayed the exit by 20 s. A poll for statuses, which needs only a quorum, now comes first.
 
 ## Numbers

@@ -158,6 +158,9 @@ func (s *session) sign(q *question) error {
 	if err != nil {
 		return err
 	}
+	if q.shown != nil { // First, so that no kill leaves a signed fence whose screen is forgotten.
+		s.noteShown(q, true)
+	}
 	name := attendance.NameOf(statement)
 	if s.key == nil {
 		if err := s.desk.Put(attendance.ToSign, name, unsigned); err != nil {
@@ -186,6 +189,6 @@ func (s *session) sign(q *question) error {
 	}
 	s.choice.Agree(q.offer)
 	s.mail.Set(s.reply(q.offer)) // before the notes are synced
-	s.noteShown(q, true)
+	s.saveNotes()
 	return nil
 }

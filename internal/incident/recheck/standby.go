@@ -84,6 +84,7 @@ func (s *Standby) readiness() Readiness {
 // Follow audits the registry and follows it, until ctx or waiting ends. The end of waiting lets a replay finish, since Decide would only repeat it.
 // It fails only for want of memory, which no later turn would have either.
 func (s *Standby) Follow(ctx, waiting context.Context) error {
+	s.Wait() // for what an earlier call left running
 	s.saving.SetLimit(1)
 	defer s.holdHead(nil, nil)
 	if s.isReady { // An earlier call has stopped, and the log has grown since.
