@@ -21,6 +21,8 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 	m := r.member(t, "SAMPLE-20")
 	r.cadastre(t, "route", "add", "10.20.0.0/24", "AS4200000020", "--key", m.file)
 	r.sit(t)
+	must(t, r.ServePage(t.Context())) // as `cadastre-drill up` does
+	r.page = r.Page.URL + "/"
 	b := r.at(t, m)
 	b.menu("Changes")
 	b.sees("AS4200000020")
@@ -71,6 +73,9 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 	b.choose("Certificates", certificate)
 	b.choose("Choose a file to verify", forged)
 	b.sees("a recovery undid what it shows", "QUARANTINED")
+	if must(t, r.Down()); r.Running(r.Page) {
+		t.Error("the page outlives its cluster")
+	}
 }
 
 func (b *tab) unfold() {

@@ -95,7 +95,7 @@ func TestAListThatShowsAVoidedPieceAtItsEdgeIsUndone(t *testing.T) {
 }
 
 func statusOf(doubt error) int {
-	if coded, ok := doubt.(interface{ ExitCode() int }); ok { //nolint:errorlint // a doubt wraps nothing
+	if coded, ok := doubt.(interface{ ExitCode() int }); ok {
 		return coded.ExitCode()
 	}
 	return 0

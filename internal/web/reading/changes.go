@@ -129,7 +129,7 @@ func (p plan) cost() ChangesCost {
 	entries, amount := explain.Plural(int(p.entriesToRead()), "entry"), humanize.Bytes(c.Bytes)
 	switch {
 	case p.base > 0:
-		c.Says = fmt.Sprintf("The trustees have vouched for the first %s entries of the log, so of those the page reads only this holder's. It reads all of the %s since: about %s in all.",
+		c.Says = fmt.Sprintf("The trustees have vouched for the first %s entries of the log, so of those the page reads only this holder's. It reads the rest whole, which is %s: about %s in all.",
 			explain.Commas(p.base), entries, amount)
 	case p.since.Next > 0:
 		c.Says = fmt.Sprintf("The page reads the %s logged since you last confirmed: about %s.", entries, amount)

@@ -149,7 +149,7 @@ func TestALongReadIsAskedAboutWithItsSize(t *testing.T) {
 	holder := new(state.Holder)
 	for want, p := range map[string]plan{
 		"whole log, which has 600,000,000 entries: about 60 GB": {holder: holder, size: 600e6},
-		"all of the 1,000,000 entries since: about 102 MB":      {holder: holder, size: 600e6, base: 599e6},
+		"which is 1,000,000 entries: about 102 MB":              {holder: holder, size: 600e6, base: 599e6},
 		"2,000,000 entries logged since you last confirmed":     {holder: holder, size: 600e6, since: watch.Position{Next: 598e6}},
 	} {
 		if cost := p.cost(); !cost.Costly || !strings.Contains(cost.Says, want) {

@@ -1,0 +1,85 @@
+# The page's client is the Go client, as WebAssembly
+
+## The problem
+
+A member needed a Unix shell. A page must check the same proofs, keep the same memory (P2), and settle the same doubts as the
+commands, and a second client in JavaScript would have every one of their bugs again. But no public package built for `js/wasm`,
+no node answered another origin, and the client kept all that it knows in files, under `flock`.
+
+The limit was a first proven answer within 5 s at 15 Mbit/s, which is 9.4 MB if nothing else takes time.
+
+## Where the client remembers
+
+| Option | For | Against |
+|---|---|---|
+| A storage interface in `client`, with a second implementation | Needs no file system | The head, the pending changes, the searches, the forks and the watch's overflow each use files in their own way. Five paths would be written twice, and the browser's would be the less tested. |
+| `localStorage` under Go's `os` | Synchronous and short | Tabs in different processes see each other's writes late, which is just the rollback that P2 forbids. Workers lack it. |
+| The origin's private file system | A real one | Renaming is not in its standard, and `durable` rests on renaming. |
+| **IndexedDB under Go's `os`** | Transactions, the same data in every tab, and a strict mode that says when a write is safe | About 200 lines of script |
+
+Only the last was built. Go's `syscall` calls a global `fs`, and `page/storage.js` is one. So `headfile`, `Pending` and `watch` run unchanged,
+with their native tests. A file's number is random, so that `os.SameFile` tells a replaced head in any tab.
+`flock` had three callers. They now share `durable.Lock`, which in a browser takes a Web Lock, and the browser frees that when a tab dies.
+
+The client runs in a worker. That keeps a long read from freezing the page, and had a gain that we did not foresee: the document needs
+`connect-src 'self'` only, and so its policy and its digest are the same for every registry. The worker's policy allows all HTTPS, since a recovery may move every node.
+
+Windows is not the same step. The verifiers build there. The client builds too, but cannot lock or sync a directory, or rename over the head that it holds open, so it refuses.
+
+## The transport
+
+`fasthttp` needs sockets, so the browser's build has its own `exchangeOnce`, on `net/http`'s use of `fetch`. Three things differ, which reading Go's source showed:
+
+- It heeds a context only until the header has come, so a replica that began a reply and never ended it would hold a call for ever.
+- A stream that is cancelled ends with `io.EOF`, as if it were whole.
+- A failed `fetch` does not say whether anything was sent, so each failed write counts as in doubt.
+
+One difference remains. A browser may send a request again by itself if a reused connection closes before any reply. If the first was saved
+and the second is turned away as busy, the client sees only the refusal. A script can neither see nor prevent that.
+
+## Other origins
+
+Sending `Access-Control-Allow-Origin` only to requests with an `Origin` would cost other clients nothing, but a cache would hand their replies to
+browsers, or need `Vary` and keep each answer twice. So every reply has it: 32 bytes, and no allocation. `BenchmarkLookup` took 6.1, 7.3 and 7.5 µs without it, and 7.2, 6.2 and 6.7 with it, in turn.
+The list of exposed headers is sent only with one of them. The client names no content type, so it needs no preflight.
+Witnesses needed it too, which the plan had missed: they give a history its dates, and tell of a fence that the replicas hide.
+
+## The build
+
+The plan was an ignored folder that `cadastre` embeds. But then a plain `go build` after a `git pull` would embed the last `make`'s page, with older checks.
+`go build -overlay` adds the two built files for that build alone. Two builds from empty caches in different folders gave the same bytes.
+
+## The first answer
+
+`BenchmarkFirstAnswer`, at 15 Mbit/s with 40 witnesses, in seconds, each the mean of three:
+
+| Round trip | 30 ms | 150 ms | 300 ms |
+|---|---|---|---|
+| At first | 4.23 | 5.59 | 7.24 |
+| With a preload of the program | 4.04 | 4.34 | 5.16 |
+| A reload, with everything cached | 0.79 | 1.95 | 3.69 |
+
+The guess was that size would decide. The program has 24 MB, and 6.0 MB in gzip, which take 3.2 s. But the first table row grew by eleven round trips: over HTTP/1.1,
+the program waited behind forty small modules for one of six connections. One line of HTML starts it first, and the rest then loads beside it.
+A reload still asks after each file. Names with digests would mend that, and HTTP/2 at a proxy should.
+
+What else would make it smaller, none of which was taken:
+
+| Option | Gain | Why not |
+|---|---|---|
+| `zstd -19`, in place of gzip | 4.4 MB, so 0.8 s | It needs `Content-Encoding`, which a static host does not send. A script can undo gzip anywhere. |
+| No `net/http`, and so no TLS, which a browser never uses | About a fifth of the code, by its symbols | `http.Client` always refers to the default transport, and the watch's readers all take one. |
+| A small program for lookups, and the rest later | Not measured | Two clients in one tab |
+
+A test holds the program to 6.5 MB, since one careless import costs a second.
+
+## What has changed
+
+The page reads 360,820 entries in 4.5 to 5.8 s over loopback, against 0.8 s for the command. That is still over three times what 15 Mbit/s brings.
+From a base the same list took 0.5 to 1.2 s.
+
+- A confirmation is a watch's position. If a base is later than that, the watch starts from the base and drops what was confirmed, so a year's absence costs no more than a first visit.
+- A recovery that gave entries up ends every confirmation. The position might rest on a sale that never happened, lack those numbers, and still call its lists complete.
+- If a base was promised and the mirrors withhold it, the command goes on with the whole log. The page stops, and says what that would cost.
+- At first any gap in the base made the list "not proven complete". In a real registry that was every imported holder, because only the replicas list imported assignments.
+  Those can alter a mark, and hide no entry, so the page now says just that. A warning that every member always sees would teach them to pass over the true one.
