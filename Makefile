@@ -92,7 +92,7 @@ test-race:
 		$(GO) $(TEST) -race -run 'FastReplay|FailedRead|HugeChunks|EverySealIsChecked' ./internal/replay -histories 2; \
 	else echo "Skipping the race detector, which needs cgo and a C compiler."; fi
 
-test-interop: $(NPM)
+test-interop: $(if $(shell command -v npm),$(NPM))
 	cd interop && $(GO) $(TEST) ./...
 
 lint:
