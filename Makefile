@@ -51,7 +51,7 @@ QUICK    = $(filter-out $(SLOW) $(E2E) $(DRILL),$(PACKAGES))
 
 # A slow package keeps eight cores busy. Two run at least, so that one computes while the other waits.
 PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
-# The slow tier leaves some of a large machine's cores idle, so the other builds' tests take turns beside it.
+# The other builds' tests leave most of a large machine idle, so they run side by side.
 TIERS_AT_ONCE = $(shell [ $$(nproc) -ge 16 ] && echo 2 || echo 1)
 # The timeout only ends a package that hangs.
 TIMEOUT  = $(shell [ $$(nproc) -ge 16 ] && echo 1h || echo 3h)
@@ -68,7 +68,8 @@ test: enough-files
 # Every test, on the build that is released, and some again on other builds.
 test-all: enough-files
 	@$(MAKE) --no-print-directory test-faults
-	@$(MAKE) --no-print-directory -j $(TIERS_AT_ONCE) test-slow test-portable test-race test-interop
+	@$(MAKE) --no-print-directory -j $(TIERS_AT_ONCE) test-portable test-race test-interop
+	@$(MAKE) --no-print-directory test-slow
 
 test-faults: enough-files
 	$(GO) $(TEST) $(FAULTS)

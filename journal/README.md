@@ -63,6 +63,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Sittings, and how a base reaches the mirrors](sittings.md)
 - [What a vouch is, and when it counts](vouches.md)
 - [A second verifier of bases](bases-model.md)
+- [The mailbox: signed slots at the mirrors](mailbox.md)
 
 ## Audit and recovery
 
@@ -82,6 +83,8 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Attacking the five steps, and the end of the old ways](attack-recovery-0.15.md)
 - [An attack on rulings, cuts, lapsed sales and notices before 0.15.0](attack-rulings-0.15.md)
 - [The trustee's cold check](cold-check.md)
+- [Attending: one command for a trustee](attend.md)
+- [Proposals: what the commander posts](proposals.md)
 
 ## Recovery's speed
 
@@ -184,6 +187,10 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [A second reading before 0.15.0](second-reading-0.15.md)
 - [The waits outside a recovery: `import`, `reconcile` and `notices`](other-waits.md)
 - [A member's whole history, from a base](watch-from-a-base.md)
+- [Holders' feeds: the list from the history, and the values from a chronicle](holder-feeds.md)
+- [The page's client is the Go client, as WebAssembly](page-in-webassembly.md)
+- [Keys, drafts and signatures in the page](page-keys-and-drafts.md)
+- [The page's screens, and how they are tested](page-screens.md)
 
 ## Drills
 

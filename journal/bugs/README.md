@@ -431,6 +431,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [group-moved-key-names-the-wrong-holder](group-moved-key-names-the-wrong-holder.md) | An organisation's key that had moved named its former holder |
 | [group-old-leader-ends-unsold-routes](group-old-leader-ends-unsold-routes.md) | During an upgrade, a pause made `reconcile` end the routes of unsold numbers |
 | [half-closed-filter-query-is-dropped](half-closed-filter-query-is-dropped.md) | A filter query on a half-closed connection was dropped under load |
+| [hangup-killed-a-node](hangup-killed-a-node.md) | SIGHUP killed a node, and a renewed certificate needed a restart |
 | [held-back-order-crosses-holders](held-back-order-crosses-holders.md) | A held-back order undid a later one for another holder |
 | [held-back-order-undoes-one-of-version-4](held-back-order-undoes-one-of-version-4.md) | A held-back order undid a later one that was saved under version 4 |
 | [hijacked-route-pages-nobody](hijacked-route-pages-nobody.md) | A route that a stolen key signed never reached `watch --exec` |
@@ -850,6 +851,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [recover-again-without-log-key-fences-new-epoch](recover-again-without-log-key-fences-new-epoch.md) | The same `recover`, run without its `log.key`, fenced the recovered registry |
 | [recover-calls-an-open-epoch-no-quorum](recover-calls-an-open-epoch-no-quorum.md) | `recover` asked for more cosigners when its epoch was open already |
 | [recover-cannot-resume-with-skip-mirror](recover-cannot-resume-with-skip-mirror.md) | A recovery could not be run again with `--skip-mirror` |
+| [recover-dropped-a-replicas-settings](recover-dropped-a-replicas-settings.md) | The commands that `recover` printed left WHOIS and RDAP down |
 | [recover-exits-0-with-a-replica-undelivered](recover-exits-0-with-a-replica-undelivered.md) | `recover` exited 0 though a replica had no seed |
 | [recover-fences-before-it-tries-the-ruling](recover-fences-before-it-tries-the-ruling.md) | `recover` stopped writes, and only then refused its ruling |
 | [recover-prints-replicas-at-superseded-addresses](recover-prints-replicas-at-superseded-addresses.md) | `recover` started replicas at an address that an upkeep had replaced |
@@ -1193,6 +1195,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [suspect-q73-killed-audit-ignores-its-waypoint](suspect-q73-killed-audit-ignores-its-waypoint.md) | An audit that was killed after a waypoint started from entry 0 again |
 | [suspect-q99-ended-sets-fill-an-as-number](suspect-q99-ended-sets-fill-an-as-number.md) | Ended AS sets filled their AS number for good |
 | [suspect-seller-signs-away-a-route-unwarned](suspect-seller-signs-away-a-route-unwarned.md) | A seller who signed the buyer's draft was not told that its route ends |
+| [swapped-roles-show-no-change](swapped-roles-show-no-change.md) | A witness and a mirror could swap roles unseen |
 | [swelling-pass-stalls-recovery](swelling-pass-stalls-recovery.md) | The second pass for swollen answers held a recovery for hours |
 | [swollen-decoy-hides-a-path-from-resumed-audit](swollen-decoy-hides-a-path-from-resumed-audit.md) | A deleted decoy hid a swollen path from every resumed audit |
 | [sync-address-and-mask-columns](sync-address-and-mask-columns.md) | A table with `range` and `mask` columns made assignments of one address |
@@ -1288,6 +1291,8 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [verify-undoes-unshown-evidence](verify-undoes-unshown-evidence.md) | `verify --certificate` called a right WHOIS or RDAP answer quarantined |
 | [voided-edit-kills-every-later-audit](voided-edit-kills-every-later-audit.md) | After a recovery, voided changes ran every audit and the monitor out of memory |
 | [vrp-lacks-a-trust-anchor](vrp-lacks-a-trust-anchor.md) | `vrp.json` had no `ta` |
+| [waiting-check-left-out-the-last-round](waiting-check-left-out-the-last-round.md) | A waiting check showed a recovery's effect without the last round |
+| [waiting-check-never-ready-with-lost-entries](waiting-check-never-ready-with-lost-entries.md) | A waiting check never got ready for a ruling that gives entries up |
 | [waiting-requests-deepen-an-outage](waiting-requests-deepen-an-outage.md) | Waiting requests deepened an outage, and ended as unknown |
 | [waiting-trustee-keeps-every-turn](waiting-trustee-keeps-every-turn.md) | A waiting trustee kept every turn in memory |
 | [wal-blanking-on-btrfs-loses-a-saved-change](wal-blanking-on-btrfs-loses-a-saved-change.md) | Blanking a Raft log in place lost a saved change |
