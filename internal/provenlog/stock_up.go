@@ -29,6 +29,8 @@ func (l *Log) LeaveFree(bytes uint64) {
 // It returns the entry down to which it went. A chunk that no node gives is left to the replay, which says so.
 func (l *Log) StockUp(ctx context.Context, first uint64, isWanted func() bool) (reached uint64) {
 	own, stored := keeperAmong(l.Tree.Sources()), l.Again().Stored()
+	meter := l.Progress.Meter("fetching ahead", l.Tree.Size()-min(first, l.Tree.Size()))
+	defer meter.Stop()
 	var fetching errgroup.Group
 	defer func() { _ = fetching.Wait() }() // no fetch fails
 	walkers := make(chan *segment.Walker, stockedAtOnce)
@@ -49,6 +51,7 @@ func (l *Log) StockUp(ctx context.Context, first uint64, isWanted func() bool) (
 			})
 		}
 		reached = n * stitch.ChunkSize
+		meter.Set(l.Tree.Size() - max(reached, first))
 	}
 	return reached
 }

@@ -30,6 +30,7 @@ func (a *Auditor) StockUp(ctx, wanted context.Context, s *settle.Standing) {
 		return
 	}
 	read := provenlog.NewLog(s.Head.Tree, provenlog.Lost(a.Chain.Records(0)...))
+	read.Progress = a.Log
 	a.sizeOwnCopy(ctx, read, size)
 	a.Log.Printf("waiting for the ruling: meanwhile fetching entries backwards, from %d to %d", size, base.Size)
 	reached := read.StockUp(ctx, base.Size, func() bool { return wanted.Err() == nil })

@@ -12,12 +12,10 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/bases"
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/settle"
-	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/mirror/basekeep"
 	"meridian.example/cadastre/trust"
 )
@@ -54,18 +52,14 @@ func Sit(ctx context.Context, a *audit.Auditor, known []*trust.Vouch) (*Sitting,
 	return &Sitting{Audit: r, Vouches: vouches}, err
 }
 
-// savedHead settles on the newest fully cosigned checkpoint. Mirrors are sent a round's whole note only
-// later, and an intruder need never send it, so it is also put together from the cosigners' own signatures.
+// savedHead settles on the newest fully cosigned checkpoint.
 func savedHead(ctx context.Context, a *audit.Auditor) (*settle.Standing, error) {
 	s, err := a.SavedHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if note := cosigners.LastRetained(ctx, a.Client, a.Chain, s.Head.Saved+1, checkpoint.MaxSize); note != nil {
-		if later, err := a.Search().Pin(ctx, s.Heard, &trust.Record{Head: note.Tree}); err == nil {
-			later.Basis = findings.Live
-			return later, nil
-		}
+	if later := a.LaterSaved(ctx, s, s.Head.Saved); later != nil {
+		return later, nil
 	}
 	if s.Head.SavedNote == nil || s.Head.Saved == 0 || s.Head.Saved < s.Head.Tree.Size() {
 		return nil, errors.New("no source shows a fully cosigned checkpoint, and a sitting vouches for nothing else: sit once the replicas have saved a round")
