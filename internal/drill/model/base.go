@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// This is docs/bases-format.md.
+// This is docs/spec/bases.md.
 
 // A Base is a description and its three streams.
 type Base struct {

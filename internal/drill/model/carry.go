@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// This is "The carry" in docs/bases-format.md.
+// This is "The carry" in docs/spec/bases.md.
 
 // The flags of a remark.
 const (

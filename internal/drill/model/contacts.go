@@ -1,6 +1,6 @@
 package model
 
-// This is "Put-contact" and "Keys with a range" in docs/rules.md.
+// This is "Put-contact" and "Keys with a range" in docs/spec/rules.md.
 
 // Ranged is the first version of the rules that has put-contact, and so keys with a range.
 const Ranged = 8

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// convertSets is the six steps under "Converting AS sets" in docs/rules.md.
+// convertSets is the six steps under "Converting AS sets" in docs/spec/rules.md.
 func (s *State) convertSets(index uint64) {
 	all := s.oldSteps()
 	for set, steps := range all {

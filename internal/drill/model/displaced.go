@@ -25,7 +25,7 @@ var (
 
 func digits(text string) string { return Hash(sha256.Sum256([]byte(text))).String() }
 
-// FieldFor is Field(T) under "Set changes" in docs/entries.md.
+// FieldFor is Field(T) under "Set changes" in docs/spec/entries.md.
 func FieldFor(text string) string { return "as-set-" + digits(text)[:16] }
 
 func setOfEdit(value string) string {

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// This is "False claims" in docs/rules.md.
+// This is "False claims" in docs/spec/rules.md.
 
 var givenOut = []string{
 	"ALLOCATED", "ALLOCATED PA", "ALLOCATED PI", "ALLOCATED PORTABLE", "ALLOCATED-ASSIGNED PA", "ALLOCATED-BY-RIR",

@@ -147,7 +147,7 @@ func outgrows(before, after int) bool { return after > 32768 && after > before }
 // width is the length of a uint.
 func width(v uint64) int { return len(binary.AppendUvarint(nil, v)) }
 
-// size is the length of the object's table in docs/state.md.
+// size is the length of the object's table in docs/spec/state.md.
 func (o Object) size() (n int) {
 	for name, f := range o.Fields {
 		n += width(uint64(len(name))) + len(name) + width(uint64(len(f.Value))) + len(f.Value) + width(f.Stamp.Seen) + width(f.Stamp.Seq)

@@ -1,5 +1,5 @@
-// Package model is a second implementation of docs/entries.md, docs/rules.md, docs/bases-format.md
-// and the root in docs/state.md, written to be checked by eye against those pages. It is slow,
+// Package model is a second implementation of docs/spec/entries.md, docs/spec/rules.md, docs/spec/bases.md
+// and the root in docs/spec/state.md, written to be checked by eye against those pages. It is slow,
 // keeps everything in plain maps, and imports nothing from the product. Package
 // modeltest compares the two on random histories.
 //
@@ -183,7 +183,7 @@ type Write struct {
 	Order  bool
 }
 
-// A Mark is a fact that holds for ever. Its kinds are those of docs/state.md.
+// A Mark is a fact that holds for ever. Its kinds are those of docs/spec/state.md.
 type Mark struct {
 	Kind   byte
 	Holder Hash

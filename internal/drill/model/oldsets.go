@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// This is the table of terms under "Converting AS sets" in docs/rules.md.
+// This is the table of terms under "Converting AS sets" in docs/spec/rules.md.
 
 func blank(c rune) bool {
 	return 0x09 <= c && c <= 0x0d || 0x2000 <= c && c <= 0x200a || strings.ContainsRune(" \u0085\u00a0\u1680\u2028\u2029\u202f\u205f\u3000", c)

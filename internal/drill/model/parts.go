@@ -93,7 +93,7 @@ func (c Cell) same(d Cell) bool {
 	return c.Live == d.Live && c.Imported == d.Imported && c.Write == d.Write && c.Floor == d.Floor && maps.Equal(c.Fields, d.Fields)
 }
 
-// length is that of the value cell in docs/state.md.
+// length is that of the value cell in docs/spec/state.md.
 func (c Cell) length() int {
 	n := 1 + width(c.Floor.Seen) + width(c.Floor.Seq)
 	if c.Live || c.Write != (Write{}) {

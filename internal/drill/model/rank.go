@@ -9,7 +9,7 @@ import (
 // Ranked is the first version of the rules in which orders outrank other changes.
 const Ranked = 3
 
-// The kinds of subject, as in docs/state.md.
+// The kinds of subject, as in docs/spec/state.md.
 const (
 	ofAdoption = iota
 	ofFields

@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 )
 
-// A reader takes the notations of docs/entries.md from the front of b. Once it
+// A reader takes the notations of docs/spec/entries.md from the front of b. Once it
 // is bad, what it returns means nothing.
 type reader struct {
 	b   []byte

@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// This is "Keys" and "Values" in docs/state.md.
+// This is "Keys" and "Values" in docs/spec/state.md.
 
 // Root is the state root.
 func (s *State) Root() Hash {
@@ -67,7 +67,7 @@ func encode(parts ...any) (b []byte) {
 		case Document:
 			b = encode(b, p.Index, p.Hash)
 		default:
-			panic(fmt.Sprintf("docs/state.md gives no bytes for a %T", p))
+			panic(fmt.Sprintf("docs/spec/state.md gives no bytes for a %T", p))
 		}
 	}
 	return b

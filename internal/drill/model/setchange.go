@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// A SetChange is what an edit-record says under "Set changes" in docs/entries.md.
+// A SetChange is what an edit-record says under "Set changes" in docs/spec/entries.md.
 type SetChange struct {
 	Action string
 	Set    Set

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// This is "AS sets" in docs/rules.md.
+// This is "AS sets" in docs/spec/rules.md.
 
 // A Head is zero for a set that has none.
 type Head struct {
@@ -29,7 +29,7 @@ type List struct {
 	Text  string
 }
 
-// The verbs, as in docs/state.md.
+// The verbs, as in docs/spec/state.md.
 const (
 	verbAdds = iota + 1
 	verbRemoves

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A trie is "The trie" in docs/state.md. Its keys have a byte, 0 or 1, for each bit.
+// A trie is "The trie" in docs/spec/state.md. Its keys have a byte, 0 or 1, for each bit.
 type trie map[string][]byte
 
 func (t trie) put(first byte, rest, value []byte) { t[bits(encode(first, rest))] = value }

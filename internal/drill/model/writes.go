@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// write names a, as under "Values" in docs/state.md.
+// write names a, as under "Values" in docs/spec/state.md.
 func (s *State) write(a Act) Write {
 	order := s.order(a.firstParty(), a.Keys) || a.Op == Move && s.order(a.Buyer, a.Keys)
 	if a.Op == Enrol || a.Op == SetDetails && slices.Contains(a.Keys, a.Member.Key) {

@@ -367,7 +367,7 @@ func TestAHeldBackOrderUndoesNoLaterOneForAnotherHolder(t *testing.T) {
 		"an upkeep after it, and no sale":  {one, one, 4, 4, 5, false},
 		"an upkeep after one for the pool": {one, pool, 4, 4, 5, false},
 		"an upkeep to version 6":           {one, other, 5, 5, 6, false},
-		// Earlier versions, in docs/rules.md, leaves these three.
+		// Earlier versions, in docs/spec/rules.md, leaves these three.
 		"an upkeep from 4 to 6":           {one, other, 4, 4, 6, true},
 		"an upkeep after the later order": {one, other, 4, 4, 5, true},
 		"version 4":                       {one, other, 4, 4, 4, true},
