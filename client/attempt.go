@@ -97,7 +97,7 @@ func firstOpen(writes []*write) *write {
 
 // noteLoss puts the writes in doubt, if a request that failed may have landed.
 func noteLoss(d delivery, writes []*write) {
-	if changedNothing(d.err) {
+	if changedNothing(d.err) && !d.mayBeResent {
 		return
 	}
 	for i, w := range writes {
@@ -120,7 +120,9 @@ func (s *sender) takeReceipts(ctx context.Context, d delivery, floor *Head, writ
 	headErr := err
 	for i, w := range writes {
 		switch r := d.reply.Results[i]; {
-		case w.settled() || r.Outcome == api.Refused:
+		case w.settled():
+		case r.Outcome == api.Refused:
+			w.doubt = w.doubt || r.Retry && d.mayBeResent
 		case r.Outcome != api.Saved:
 			w.doubt = true
 			w.last = reasonOf(r)
@@ -236,6 +238,7 @@ func (r *writeRequest) post(ctx context.Context, e *endpoint) delivery {
 	}
 	submit := func(limit time.Duration) delivery {
 		d := r.exchange(ctx, limit, e, pool, api.PathSubmit, r.body)
+		d.mayBeResent = transport.Resends && !transport.IsUnsent(d.err)
 		if d.err == nil && len(d.reply.Results) != len(r.changes) {
 			d.err = fmt.Errorf("it gave %d results for %d changes", len(d.reply.Results), len(r.changes))
 		}

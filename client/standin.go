@@ -46,6 +46,9 @@ type delivery struct {
 	reply api.SubmitReply
 	err   error
 	late  *lateRequest // if err only says that its turn is over
+	// mayBeResent means that an earlier copy of the request may have landed. A replica that has judged
+	// the change would know of that copy, but one that turns it away unread would not.
+	mayBeResent bool
 }
 
 // deliver sends the writes to e, and also to a stand-in if e ails, and so on if that ails too. The channel

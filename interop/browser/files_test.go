@@ -1,7 +1,6 @@
 package browser
 
 import (
-	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
@@ -11,9 +10,9 @@ import (
 
 // offline names a replica that never answers, so that a command has only the file's own proofs.
 func offline(t *testing.T) []string {
-	down := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
-	t.Cleanup(down.Close)
-	return []string{"--replica", down.URL, "--timeout", "50ms"}
+	replica := httptest.NewServer(down)
+	t.Cleanup(replica.Close)
+	return []string{"--replica", replica.URL, "--timeout", "50ms"}
 }
 
 func TestASalePassesBetweenTheCommandLineAndThePage(t *testing.T) {

@@ -1,12 +1,15 @@
 package browser
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,26 +35,17 @@ func (b *tab) reviewRoute(prefix, origin string) {
 func TestAnUnknownOutcomeOutlastsAReloadAndIsMadeOnce(t *testing.T) {
 	const banner = "A change of yours has an unknown outcome"
 	l := newLiar(t)
-	replica, err := url.Parse(servertest.Serve(t, l.honest, server.Config{Index: l.honest.Index()}))
-	must(t, err)
-	honest := httputil.NewSingleHostReverseProxy(replica)
-	honest.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {} // the browser has hung up
-	down := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	honest := l.writable(t)
 	saved := make(chan struct{})
 	tell := sync.OnceFunc(func() { close(saved) })
 	// The replica saves the change, and dies before it replies.
-	l.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodPost || r.URL.Path != api.PathSubmit {
-			honest.ServeHTTP(w, r)
-			return
-		}
+	l.serve(submitting(honest, func(w http.ResponseWriter, r *http.Request) {
 		l.serve(down)
 		honest.ServeHTTP(httptest.NewRecorder(), r.WithContext(t.Context()))
 		tell()
 		down(w, r)
 	}))
-	alice := trusttest.Key("ALICE")
-	b := l.at(t, member{"ALICE", writeFile(t, "key", sig.MarshalKeyFile(alice)), alice.Public().String()})
+	b := l.asAlice(t)
 	before := l.honest.View().Tree.N
 	b.reviewRoute("10.1.0.0/24", "AS64496")
 	b.press("Sign")
@@ -116,4 +110,65 @@ func (r *registry) fence(t *testing.T, reason string) {
 			t.Fatal("the replica never learns of the fence")
 		}
 	}
+}
+
+// A browser sends a request again by itself if a connection that it has used before breaks, and tells the page nothing of that.
+func TestABusyReplyToTheBrowsersOwnSecondTryIsNoRefusal(t *testing.T) {
+	l := newLiar(t)
+	honest := l.writable(t)
+	b := l.asAlice(t)
+	for i, busy := range []struct {
+		status int
+		reply  any
+	}{
+		{http.StatusOK, api.SubmitReply{Results: []api.Result{{Outcome: api.Refused, Reason: "too busy", Retry: true, Busy: true}}}},
+		{http.StatusServiceUnavailable, api.Error{Code: api.CodeBusy, Message: "too busy"}},
+	} {
+		var submissions atomic.Int32
+		l.serve(submitting(honest, func(w http.ResponseWriter, r *http.Request) {
+			switch submissions.Add(1) {
+			case 1:
+				honest.ServeHTTP(httptest.NewRecorder(), r)
+				panic(http.ErrAbortHandler)
+			case 2:
+				w.Header().Set("Access-Control-Allow-Origin", "*")
+				w.WriteHeader(busy.status)
+				_ = json.NewEncoder(w).Encode(busy.reply) // the browser may have hung up
+			default:
+				honest.ServeHTTP(w, r)
+			}
+		}))
+		b.reviewRoute("10.1.0.0/24", fmt.Sprint("AS6450", i))
+		b.press("Sign")
+		b.sees("Signed")
+		if text := b.text(); !strings.Contains(text, "Saved as entry") && !strings.Contains(text, "The outcome is unknown") {
+			t.Errorf("of a change that is saved, the page says:\n%s", text)
+		}
+	}
+}
+
+// writable serves the honest registry, with its histories and submissions.
+func (l *liar) writable(t *testing.T) http.Handler {
+	replica, err := url.Parse(servertest.Serve(t, l.honest, server.Config{Index: l.honest.Index()}))
+	must(t, err)
+	honest := httputil.NewSingleHostReverseProxy(replica)
+	honest.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {} // the browser has hung up
+	l.serve(honest)
+	return honest
+}
+
+// submitting gives submissions to a handler of their own.
+func submitting(others http.Handler, submit http.HandlerFunc) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", others)
+	mux.Handle("POST "+api.PathSubmit, submit)
+	return mux
+}
+
+var down = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+
+func (l *liar) asAlice(t *testing.T) *tab {
+	t.Helper()
+	key := trusttest.Key("ALICE")
+	return l.at(t, member{"ALICE", writeFile(t, "key", sig.MarshalKeyFile(key)), key.Public().String()})
 }

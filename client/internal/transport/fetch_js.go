@@ -26,6 +26,9 @@ type Pool struct {
 	private bool
 }
 
+// Resends is true, since a browser sends a request again by itself if a connection that it has used before breaks.
+const Resends = true
+
 // A browser does not say how far a failed request came, so any may have been sent.
 var errTimeout, errNoConnection = os.ErrDeadlineExceeded, errors.New("no connection")
 

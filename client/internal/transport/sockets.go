@@ -20,6 +20,9 @@ import (
 // A Pool is the connections for one kind of request.
 type Pool = fasthttp.HostClient
 
+// Resends says whether a request can reach a node twice, with only the second reply heard.
+const Resends = false
+
 var errTimeout, errNoConnection error = fasthttp.ErrTimeout, fasthttp.ErrNoFreeConns
 
 func (n *Node) connect(u *url.URL, config *tls.Config) {
