@@ -39,6 +39,14 @@ Two rules for rivals failed on paper. If a named draft hides all others, a thief
 - Repeating the tests showed two rare faults. A kill just after the fence's signature lost the note of its screen, so that is now written first. And a `Standby` that was started again while it still saved its progress crashed.
 - `cosigners.Learn` waits out a frozen cosigner while an epoch is fenced, which delayed the exit by 20 s. A poll for statuses, which needs only a quorum, now comes first.
 
+## What a second reader found
+
+- **A yes could still fall on another draft.** Words that had once been typed outranked a withdrawn question. So a thief who replayed the commander's earlier letter had its question put up in the same instant. The property test had the same exception as the code.
+- **"Nothing has changed" was said of four changes:** more irregular changes kept, other entries given up, a base that was to be dropped, and an upkeep's newer version. The first two had been tested only for whether the ruling spoke of them at all. The fence's screen now notes the count and the version.
+- The opposite too: a record's own audit does not miss the entries that it gives up, so the second screen said that they were no longer given up.
+- One mirror that said "closed" hid the advice to go on by hand, and made every trustee poll all cosigners twice a second. It now takes more mirrors than are spare.
+- Bad letters shared one limit with all other notices, so a flood silenced those.
+
 ## Numbers
 
 A generated history of 1.5 million changes, with 28 of 40 witnesses up, on loopback. Three `attend` and one `trustee check --wait` ran side by side on 8 cores, three times, with answers typed ahead.
@@ -56,4 +64,6 @@ A trustee behind a link of 64 Mbit/s was killed half way through a download of 1
 ## Left as it is
 
 - A thief who keeps overwriting the commander's slot keeps withdrawing the question. The commander then posts under a trustee's key, or sends the file.
+- A start in a fenced epoch waits 20 s for a frozen cosigner, as `trustee check` does: that one may be the only one to know the next record.
+- A recovery's proposal does not say whether its record will be the first of version 3. The second screen does.
 - A run that finds the epoch already open cannot know whether it is late, or early for the next incident. It finishes the last one only if its directory followed that within the hour, and otherwise waits.

@@ -53,6 +53,21 @@ Signatures from the mailbox are written as signed copies into `DIR/signed`. Hand
 
 A `ready` counts for five minutes, only for the proposal that it names, and only if its checkpoint is within five minutes of the newest among the replies. An absolute age for the checkpoint would not do: if the intruder has stopped the replicas there is no fresh one, and nobody could ever be ready.
 
+That rule is for recoveries only. For an upkeep nobody reads the log, so one hostile trustee's fresh checkpoint made all the others count as stale.
+
+## What a letter may cost
+
+The mailbox paces each slot by its bytes, and at first a letter could inflate to 32 MiB whatever its size. A thief posted one letter a second beside a true proposal. These are single runs on a loaded machine, from the fence's last signature until the epoch opened:
+
+| The thief's letter | Before | After |
+|---|---|---|
+| A plain rival | 3.7 s | 1.3 s |
+| Thousands of copies of a true receipt | 54 s, from 326 KB | 0.9 s |
+| A reason of 15 MiB | 45 s, from 40 KB | 0.5 s |
+| A ruling of 20,000 keys, just within the limit | not run | 5.1 s |
+
+Four changes did that, and were measured only together. A letter inflates eightfold at most. A proposal in a letter has 2 MiB, and its reason 1,000 bytes. A rival's receipts are never checked. And the commander, like the trustees, parses a letter once, and not at each look. A goroutine for each slot would also have kept the questions moving, but would have left the thief a core of each laptop.
+
 ## The words
 
 Ten words of the EFF's long list carry 129 bits. BIP 39 would take twelve. A test pins the library's list, since two releases must spell a digest alike.

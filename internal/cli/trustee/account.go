@@ -21,6 +21,13 @@ import (
 // mostShown bounds each list that a trustee is shown.
 const mostShown = 5
 
+// impactOf is what a record undoes. Its own audit does not miss the entries that it gives up.
+func impactOf(d *recheck.Decision, record *trust.Record) *explain.Impact {
+	impact := explain.NewCase(d.Audit.Findings).Impact()
+	impact.GivesUp = impact.GivesUp || record.GivesUp()
+	return impact
+}
+
 // writeAccount tells a trustee what a record does, and whether it is right.
 func writeAccount(w io.Writer, d *recheck.Decision, record *trust.Record, effect *explain.Impact) {
 	f := d.Audit.Findings

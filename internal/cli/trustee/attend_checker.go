@@ -173,7 +173,7 @@ func (c *checker) decide(ctx context.Context, o *attendance.Offer, tries int) (*
 		}
 		f := c.forCheck()
 		a := &f.auditor
-		a.Sources.Receipts = slices.Concat(c.receipts, o.Evidence)
+		a.Sources.Receipts = slices.Concat(c.receipts, o.Evidence())
 		review, err := recheck.Review(a, o.Record)
 		var d *recheck.Decision
 		if err == nil {

@@ -63,7 +63,7 @@ func (s *session) closeQuestion() {
 func (s *session) withdrawQuestion() {
 	q := s.question
 	if s.closeQuestion(); q.action != attendance.AskWhich {
-		s.choice.Withdrawn = q.offer.Words()
+		s.choice.Withdrawn, s.choice.Typed = q.offer.Words(), "" // Words that were typed before it must not bring up another.
 		s.say("WITHDRAWN: the mailbox has changed since that was asked. Nothing was signed.")
 	}
 }

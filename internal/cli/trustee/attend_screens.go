@@ -33,14 +33,17 @@ func writeWords(w io.Writer, o *attendance.Offer) {
 
 func (s *session) fenceScreen(o *attendance.Offer) (string, *attendance.Shown) {
 	var w strings.Builder
-	shown := &attendance.Shown{Fence: o.Fence.Digest(), Proposal: o.Proposal, Ruling: s.rulingOf(o)}
+	shown := &attendance.Shown{Fence: o.Fence.Digest(), Proposal: o.Proposal, Ruling: s.rulingOf(o), Version: s.chain.Current().Record.Version()}
 	if earlier := s.notes.Shown; earlier != nil && earlier.Agreed && earlier.Fence != shown.Fence {
 		fmt.Fprintln(&w, "This is a NEW DRAFT. You have said yes to an earlier one.")
 	}
-	if o.Proposal != nil {
+	switch rulingFile := s.desk.Path(attendance.RulingFile); {
+	case o.Proposal != nil:
 		fmt.Fprint(&w, shortenHex(o.Proposal.Describe(s.chain)))
-	} else {
-		fmt.Fprintf(&w, "%sNOT YET KNOWN: the new keys, since this fence has no proposal. Any ruling below is that in %s.\n", o.Fence.Describe(), s.desk.Path(attendance.RulingFile))
+	case s.papers.Ruling != nil:
+		fmt.Fprintf(&w, "%sNOT YET KNOWN: the new keys, since this fence has no proposal. The ruling below is that in %s.\n", o.Fence.Describe(), rulingFile)
+	default:
+		fmt.Fprintf(&w, "%sNOT YET KNOWN: the new keys and the RULING, since this fence has no proposal and there is no %s. A ruling would undo more than is shown below.\n", o.Fence.Describe(), rulingFile)
 	}
 	switch {
 	case o.Kind() == trust.Upkeep:
@@ -93,6 +96,8 @@ func (s *session) recordScreen(o *attendance.Offer, review *ceremony.Review, sta
 	fmt.Fprintf(&w, "\n%s", describeTerms(record))
 	if changes.OfKeys {
 		s.writeNewKeys(&w, review, recomputed)
+	} else if len(review.DroppedBases) > 0 { // They depend on the head, so no proposal has them all.
+		fmt.Fprintf(&w, "It leaves out these, which only makes later checks longer:\n%s\n", shortenHex(strings.Join(review.DroppedBases, "\n")))
 	}
 	if recomputed != nil {
 		account := s.right.briefAccount
@@ -113,7 +118,7 @@ func (s *session) recordScreen(o *attendance.Offer, review *ceremony.Review, sta
 // describe puts a right record's check into words, before its findings go to be written.
 func (v *verdict) describe() {
 	d, record := v.decision, v.offer.Record
-	impact := explain.NewCase(d.Audit.Findings).Impact()
+	impact := impactOf(d, record)
 	var whole, brief strings.Builder
 	writeAccount(&whole, d, record, impact)
 	writeRecomputed(&brief, d)

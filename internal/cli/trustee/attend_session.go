@@ -29,8 +29,8 @@ const (
 	lookEvery, stepEvery = 100 * time.Millisecond, time.Second
 	// firstLook is how long the first download waits to hear whether there is a ruling, which decides where it starts.
 	firstLook = 2 * time.Second
-	// mostTold bounds the memory of what has been said once. A thief can post new faults without end.
-	mostTold = 1000
+	// mostOfLetters bounds what is said about letters. A thief can post new faults without end.
+	mostOfLetters = 100
 )
 
 var errInterrupted = errors.New("interrupted: run the same command again to go on")
@@ -64,8 +64,9 @@ type session struct {
 	signatures, refusal board.Reply
 	signedRecord        *trust.Record
 
-	told    map[string]bool
-	waiting string
+	told          map[string]bool
+	toldOfLetters int
+	waiting       string
 }
 
 // run returns the chain that has the next epoch's record, once the trustee has nothing left to do.
@@ -90,7 +91,7 @@ func (s *session) run(ctx context.Context) (next *trust.Chain, err error) {
 		case next = <-ends.Next:
 			return next, s.awaitVouch(ctx)
 		case view := <-s.mail.Views:
-			if s.readMail(view); view.Closed > 0 {
+			if s.readMail(view); s.isMoreThanSpare(view.Closed) {
 				ends.Hurry()
 			}
 			if view.Fetching == 0 && view.Answered >= s.chain.Current().Config.Mirrors.Quorum {
@@ -129,9 +130,20 @@ func (s *session) warn(format string, args ...any) { s.say("WARNING: "+format, a
 
 // sayOnce says nothing if something has been said about the topic.
 func (s *session) sayOnce(topic, format string, args ...any) {
-	if !s.told[topic] && len(s.told) < mostTold {
+	if !s.told[topic] {
 		s.told[topic] = true
 		s.say(format, args...)
+	}
+}
+
+// sayOfLetter is sayOnce for topics that a letter's sender chooses, so that a flood of them silences nothing else.
+func (s *session) sayOfLetter(topic, format string, args ...any) {
+	if s.told[topic] || s.toldOfLetters == mostOfLetters {
+		return
+	}
+	s.sayOnce(topic, format, args...)
+	if s.toldOfLetters++; s.toldOfLetters == mostOfLetters {
+		s.warn("the mailbox is being flooded, so no more bad letters are reported. If a draft does not come, ask the commander for its file")
 	}
 }
 
@@ -171,12 +183,17 @@ func (s *session) openMailbox(ctx context.Context) {
 
 func (s *session) readMail(view mailbox.View) {
 	for _, problem := range s.offers.SetLetters(view.Letters) {
-		s.sayOnce(problem, "WARNING: %s", problem)
+		s.sayOfLetter(problem, "WARNING: %s", problem)
 	}
-	mirrors := s.chain.Current().Config.Mirrors
-	if view.Closed == 0 && len(view.Problems) > len(mirrors.Members)-mirrors.Quorum {
+	if s.isMoreThanSpare(len(view.Problems)) && !s.isMoreThanSpare(view.Closed) {
 		s.sayOnce("mailbox", "WARNING: too few mirrors' mailboxes answer (%s). %s", oneLine(errors.Join(view.Problems...)), s.byHand())
 	}
+}
+
+// isMoreThanSpare reports whether so many mirrors leave no quorum. Fewer may all be lying.
+func (s *session) isMoreThanSpare(count int) bool {
+	mirrors := s.chain.Current().Config.Mirrors
+	return count > len(mirrors.Members)-mirrors.Quorum
 }
 
 // readDesk takes the files that have come by hand, and the signed copies of an offline key or an earlier run.
@@ -240,7 +257,11 @@ func (s *session) standingOf(o *attendance.Offer) attendance.Draft {
 		// It is not remembered, since a whole copy of the same record may follow.
 		d.Refused = true
 		s.refusal = refusalOf(o, board.Wrong, o.Fault.Error())
-		s.sayOnce(o.Fault.Error(), "WRONG: a record cannot be signed, since %s. Waiting for another draft.", oneLine(o.Fault))
+		say := s.sayOfLetter
+		if o.ByHand {
+			say = s.sayOnce
+		}
+		say(o.Fault.Error(), "WRONG: a record cannot be signed, since %.1000s. Waiting for another draft.", oneLine(o.Fault))
 	}
 	d.Ready, d.Right = s.isReady(o), s.isRight(o)
 	if !d.HasRecord && !d.Refused {
@@ -292,7 +313,7 @@ func (s *session) work(ctx context.Context, o *attendance.Offer) {
 		}
 		return
 	case o != nil:
-		evidence = o.Evidence
+		evidence = o.Evidence()
 		if draft := s.rulingOf(o); s.notes.Ruling == nil || s.notes.Ruling.Digest() != draft.Digest() {
 			s.notes.Ruling = &draft
 			s.saveNotes()
@@ -363,7 +384,7 @@ func (s *session) afterSigning(ctx context.Context) {
 		case o.ID == id && o.Proposal != nil:
 			reply.Proposal = o.Proposal.Digest()
 		case o.ID != id && o.Record != nil:
-			s.sayOnce(o.Words(), "WARNING: ANOTHER RECORD is offered than the one that you signed, and you cannot sign two. Tell the commander and the other trustees.")
+			s.sayOnce("another record", "WARNING: ANOTHER RECORD is offered than the one that you signed, and you cannot sign two. Tell the commander and the other trustees.")
 		}
 	}
 	s.mail.Set(reply)

@@ -253,6 +253,26 @@ func TestTrusteesGetReadyThoughEntriesAreLostOrOnlyInTheCommandersReceipt(t *tes
 	recovering.exits(0)
 }
 
+func TestARecordThatGivesUpTheEntriesThatWereShownHasNotChanged(t *testing.T) {
+	s := newScene(t)
+	member, commander := s.Client(), s.operator()
+	acme, key := s.Enrol(member, "ACME")
+	lost, later := s.Allocate(member, acme, key, "10.200.0.0/24"), s.Allocate(member, acme, key, "10.201.0.0/24")
+	s.Check(os.WriteFile(commander.path("receipt"), later.Marshal(), 0o600))
+	disks := s.LoseEntry(lost.Entry)
+	var all []*program
+	for i := range 3 {
+		all = append(all, s.trustee(i).attend(append(disks, "--revive-untried")...))
+	}
+	givesUp := s.Ruling(fmt.Sprintf(`{"give_up": {"entries": [{"first": 1, "end": %d}]}, "revive_untried": true}`, later.Index))
+	recovering := commander.start(recoverArgs(append(disks, "--wait", "--receipt", "receipt", "--ruling", givesUp)...)...)
+	words := recovering.words()
+	for _, r := range all {
+		r.signs(fenceQuestion, words)
+	}
+	s.Expect(all[0].asks(recordQuestion, recovering.words()), "Nothing has changed", "GIVES UP entries")
+}
+
 func TestTheFirstScreenShowsAForgeryInARoundWhoseNoteNoMirrorWasSent(t *testing.T) {
 	s := newScene(t)
 	s.Enrol(s.Client(), "ACME")

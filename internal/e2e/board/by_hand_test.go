@@ -45,6 +45,8 @@ func honest(answer []byte) ([]byte, int) { return answer, http.StatusOK }
 
 func withholds([]byte) ([]byte, int) { return nil, http.StatusServiceUnavailable }
 
+func saysClosed([]byte) ([]byte, int) { return nil, http.StatusGone }
+
 func alters(answer []byte) ([]byte, int) {
 	if len(answer) > 0 {
 		answer[len(answer)/2] ^= 1
@@ -65,7 +67,7 @@ func replays() lie {
 func TestLyingMirrorsGetNoSignatureAndFilesFinishTheRecovery(t *testing.T) {
 	s := newScene(t).theft(func() {})
 	commander := s.trustee(4)
-	lucky, misled, cutOff := s.trustee(0).behindLiars(replays(), alters, honest), s.trustee(1).behindLiars(replays(), replays(), replays()), s.trustee(2).behindLiars(withholds, withholds, withholds)
+	lucky, misled, cutOff := s.trustee(0).behindLiars(replays(), alters, honest), s.trustee(1).behindLiars(replays(), replays(), replays()), s.trustee(2).behindLiars(withholds, withholds, saysClosed)
 	dropped := commander.start(recoverArgs("--wait", "--fence-anyway", "--reason", "a false start")...)
 	oldWords := dropped.words()
 	for s.trustee(3).status().Words != oldWords {

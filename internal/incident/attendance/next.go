@@ -87,10 +87,10 @@ func Next(f Facts) Step {
 		}
 	}
 	var nobody sig.PublicKey
-	pick(func(d Draft) bool { return d.Words == f.Heard })
-	if f.Withdrawn != "" { // The person may be about to answer for it, and must not be shown another.
-		pick(func(d Draft) bool { return len(open) == 1 && d.Words == f.Withdrawn })
+	if f.Withdrawn != "" { // The person may be about to answer for it, and must not be shown another, even one that they named before.
+		pick(func(d Draft) bool { return d.Words == f.Withdrawn && (len(open) == 1 || d.Words == f.Heard) })
 	} else {
+		pick(func(d Draft) bool { return d.Words == f.Heard })
 		pick(func(d Draft) bool { return d.ByHand && d.FenceWords == f.Heard })
 		pick(func(d Draft) bool { return d.Drafter == f.Drafter && f.Drafter != nobody })
 		pick(func(d Draft) bool { return len(open) == 1 && !d.PassedOver && (f.Drafter == nobody || d.ByHand) })

@@ -77,6 +77,9 @@ func TestTheNextStep(t *testing.T) {
 
 		{"a swap", Facts{Withdrawn: "P"}, []Draft{rival}, Step{AskWhich, -1}},
 		{"a swap by the same drafter", Facts{Heard: "P", Drafter: commander, Withdrawn: "Q"}, []Draft{record("R", commander, right)}, Step{AskWhich, -1}},
+		{"a swap for what was named earlier", Facts{Heard: "P", Drafter: commander, Withdrawn: "Q"}, []Draft{due}, Step{AskWhich, -1}},
+		{"a swap for a record that was named earlier", Facts{Heard: "Q", Drafter: commander, Withdrawn: "R"}, []Draft{record("Q", commander, right), record("R", commander, right)}, Step{AskWhich, -1}},
+		{"the named draft is back, beside a rival", Facts{Heard: "P", Drafter: commander, Withdrawn: "P"}, []Draft{rival, due}, Step{AskFence, 1}},
 		{"the same draft is back", Facts{Withdrawn: "P"}, []Draft{due}, Step{AskFence, 0}},
 	} {
 		if c.facts.Drafts = c.drafts; Next(c.facts) != c.want {
@@ -110,7 +113,7 @@ func TestNoFactsLeadToAQuestionAboutWhatIsUncheckedOrUnnamed(t *testing.T) {
 		d := f.Drafts[step.Draft]
 		isChecked := d.HasRecord && d.Right || !d.HasRecord && (d.Ready || d.FenceAnyway)
 		isKnown := d.Words == f.Heard || f.Withdrawn == "" && (d.Drafter == f.Drafter && d.Drafter != sig.PublicKey{} || d.ByHand && d.FenceWords == f.Heard)
-		if d.Refused || d.Agreed || !isChecked || !isKnown && (open > 1 || f.Withdrawn != "" && f.Withdrawn != d.Words) {
+		if d.Refused || d.Agreed || !isChecked || !isKnown && open > 1 || f.Withdrawn != "" && f.Withdrawn != d.Words {
 			t.Fatalf("%v for %+v", step, f)
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/internal/incident/board"
@@ -24,21 +26,16 @@ type Offer struct {
 	// From are the keys that posted it. ByHand says that it is among the trustee's files.
 	From   []sig.PublicKey
 	ByHand bool
-	// Evidence has those of the Call's receipts that are the registry's.
-	Evidence []*receipt.Receipt
 	// Fault, unless nil, is why no trustee may sign its record.
 	Fault error
+
+	// evidence checks the receipts of each copy, once they are wanted. A rival's never are, and it may have thousands.
+	evidence []func() []*receipt.Receipt
 }
 
 func newOffer(chain *trust.Chain, call board.Call) *Offer {
 	o := &Offer{Call: call, ID: ceremony.Digest(call.Statement())}
-	for _, file := range call.Receipts {
-		if r, err := receipt.Parse(file); err == nil { // If it was needed, the check says so.
-			if _, err := r.Verify(chain); err == nil {
-				o.Evidence = append(o.Evidence, r)
-			}
-		}
-	}
+	o.evidence = append(o.evidence, sync.OnceValue(func() []*receipt.Receipt { return goodReceipts(chain, call.Receipts) }))
 	if call.Record == nil {
 		if call.Proposal != nil {
 			o.ID = call.Proposal.Fence().Digest() // The two differ once a proposal is amended after its fence.
@@ -51,6 +48,25 @@ func newOffer(chain *trust.Chain, call board.Call) *Offer {
 		o.Fault = review.CheckOrder()
 	}
 	return o
+}
+
+func goodReceipts(chain *trust.Chain, files [][]byte) (good []*receipt.Receipt) {
+	for _, file := range files {
+		if r, err := receipt.Parse(file); err == nil { // If it was needed, the check says so.
+			if _, err := r.Verify(chain); err == nil {
+				good = append(good, r)
+			}
+		}
+	}
+	return good
+}
+
+// Evidence returns those of the offer's receipts that are the registry's. It may be called concurrently.
+func (o *Offer) Evidence() (all []*receipt.Receipt) {
+	for _, good := range o.evidence {
+		all = append(all, good()...)
+	}
+	return all
 }
 
 // Words are what the commander reads aloud.
@@ -78,42 +94,30 @@ func (o *Offer) Kind() trust.Kind {
 // Offers collects them from the mailbox and from files.
 type Offers struct {
 	chain *trust.Chain
-	// letters spare parsing a record again with each colleague's note of progress.
-	letters map[sig.PublicKey]letter
-	replies *board.Board
-	file    *Offer
-}
-
-type letter struct {
-	body  []byte
-	offer *Offer // nil if it was passed over, or withdraws its call
+	board *board.Board
+	// posted has an offer for each of the board's calls, which lasts as long as that does.
+	posted map[*board.Call]*Offer
+	file   *Offer
 }
 
 // NewOffers starts with none.
 func NewOffers(chain *trust.Chain) *Offers {
-	return &Offers{chain: chain, replies: board.New(chain)}
+	return &Offers{chain: chain, board: board.New(chain)}
 }
 
 // SetLetters takes a look at the mailbox in place of the last. It says what is wrong with any of them.
 func (s *Offers) SetLetters(letters []mailbox.Letter) (problems []string) {
-	b, now := board.New(s.chain), map[sig.PublicKey]letter{}
-	for _, l := range letters {
-		if l.Role == mailbox.Trustee {
-			b.AddReply(l.From, l.Sent, l.Body)
-			continue
+	before := s.posted
+	s.board, s.posted = s.board.Next(letters), map[*board.Call]*Offer{}
+	for _, c := range s.board.Calls {
+		o := before[c.Call]
+		if o == nil {
+			o = newOffer(s.chain, *c.Call)
+			o.From = []sig.PublicKey{c.From}
 		}
-		known, ok := s.letters[l.From]
-		if !ok || !bytes.Equal(known.body, l.Body) {
-			known = letter{body: l.Body}
-			if b.AddCall(l.From, l.Sent, l.Body); len(b.Calls) > 0 {
-				known.offer = newOffer(s.chain, *b.Calls[0].Call)
-				known.offer.From, b.Calls = []sig.PublicKey{l.From}, nil
-			}
-		}
-		now[l.From] = known
+		s.posted[c.Call] = o
 	}
-	s.letters, s.replies = now, b
-	return b.Problems
+	return s.board.Problems
 }
 
 // SetFiles takes what the trustee has put in the directory. Either may be nil.
@@ -146,13 +150,7 @@ func (o *Offer) overtakes(other *Offer) bool {
 
 // All returns each offer once, however many have posted it, in the order of their IDs. It prefers the copies of one drafter.
 func (s *Offers) All(drafter sig.PublicKey) (all []*Offer) {
-	var copies []*Offer
-	for _, l := range s.letters {
-		if l.offer != nil {
-			copies = append(copies, l.offer)
-		}
-	}
-	slices.SortFunc(copies, func(a, b *Offer) int { return bytes.Compare(a.From[0][:], b.From[0][:]) })
+	copies := slices.SortedFunc(maps.Values(s.posted), func(a, b *Offer) int { return bytes.Compare(a.From[0][:], b.From[0][:]) })
 	// Files and letters may be mixed, and an earlier stage by one way is no rival of a later by the other.
 	switch file := s.file; {
 	case file == nil:
@@ -180,7 +178,10 @@ func merged(a, b *Offer, drafter sig.PublicKey) *Offer {
 		a, b = b, a
 	}
 	both := *a
-	both.From, both.Evidence, both.ByHand = slices.Concat(a.From, b.From), slices.Concat(a.Evidence, b.Evidence), a.ByHand || b.ByHand
+	both.From, both.ByHand = slices.Concat(a.From, b.From), a.ByHand || b.ByHand
+	if a.Proposal == nil || a.Drafter() != drafter || b.Drafter() == drafter { // The drafter's own receipts are all that a check needs.
+		both.evidence = slices.Concat(a.evidence, b.evidence)
+	}
 	return &both
 }
 
@@ -190,5 +191,5 @@ func (s *Offers) Status(o *Offer, now time.Time) *board.Status {
 	if call.Proposal == nil {
 		call.Proposal = new(board.Proposal)
 	}
-	return s.replies.Status(&call, now)
+	return s.board.Status(&call, now)
 }

@@ -6,11 +6,13 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -22,6 +24,8 @@ type Shown struct {
 	// Proposal is nil if the fence came without one, and Ruling is then the trustee's own file.
 	Proposal *board.Proposal `json:"proposal,omitempty"`
 	Ruling   ruling.Draft    `json:"ruling,omitzero"`
+	// Version is that of the closing epoch's record.
+	Version int `json:"version"`
 	// Effect is nil if it was not known yet, and for an upkeep.
 	Effect *Effect `json:"effect,omitempty"`
 }
@@ -31,13 +35,15 @@ type Effect struct {
 	// Verdicts is the quarantine's root, since Lines name only the first few holders.
 	Verdicts entry.Hash `json:"verdicts"`
 	Lines    []string   `json:"lines"`
+	// Kept counts the irregular changes that stand. They have no verdicts.
+	Kept uint64 `json:"kept,omitempty"`
 }
 
 // EffectOf names up to most holders of each group.
 func EffectOf(f *findings.Findings, impact *explain.Impact, most int) *Effect {
 	var text strings.Builder
 	impact.WriteText(&text, most)
-	return &Effect{Verdicts: f.QuarantineRoot, Lines: strings.Split(strings.TrimSpace(text.String()), "\n")}
+	return &Effect{Verdicts: f.QuarantineRoot, Lines: strings.Split(strings.TrimSpace(text.String()), "\n"), Kept: uint64(f.Irregulars.Kept)}
 }
 
 // A Recomputed is what a trustee's own check of a recovery's record found.
@@ -68,8 +74,11 @@ func (s *Shown) Changes(record *trust.Record, r *Recomputed) (c Changes) {
 	add(isItsFence && !s.Agreed, "You said no to its fence, which others have signed.")
 	add(!isItsFence, "It follows ANOTHER FENCE than the one that you were shown, with the reason %.300q.", ceremony.ReasonOf(record.Fence))
 	c.OfKeys = add(s.Proposal == nil, "The fence came without a proposal, so you have not seen its keys.")
-	if s.Proposal != nil {
-		c.Lines = append(c.Lines, s.Proposal.Departures(record)...)
+	if p := s.Proposal; p != nil {
+		c.Lines = append(c.Lines, p.Departures(record)...)
+		add(baselist.Drop(p.DropBases).IsIgnoredBy(record), "It carries on a base that was to be dropped.")
+		add(p.Kind == trust.Upkeep && p.RecordVersion == 0 && record.Version() > s.Version,
+			"+ Record:          version %d, which stops the programs that read only version %d", record.Version(), s.Version)
 	}
 	if r == nil {
 		return c
@@ -83,13 +92,14 @@ func (s *Shown) Changes(record *trust.Record, r *Recomputed) (c Changes) {
 		add(len(record.Abandoned) > 0 && (p.CutAt == nil || *p.CutAt != record.Head), "It CUTS the log at %d entries.", record.Head.Size)
 	}
 	c.OfRuling = add(!r.SameRuling, "Its RULING is another.")
-	add(len(record.Lost) > 0 && len(s.Ruling.GiveUp.Entries) == 0, "It GIVES UP entries.")
-	add(record.KeptIrregular > 0 && s.Ruling.Irregular == "" && len(s.Ruling.Keep) == 0, "It keeps irregular changes, which the ruling had left undecided.")
+	add(!s.Ruling.GiveUp.Covers(provenlog.SpansOf(provenlog.Lost(record))), "It GIVES UP entries that the ruling did not.")
 	add(record.Adopted != s.Ruling.AdoptQuarantine, "It differs in the verdicts that it ADOPTS for lost ones.")
 	if add(s.Effect == nil, "Who loses and gains was not known then.") {
 		c.OfRuling = true
 		return c
 	}
+	kept := max(record.KeptIrregular, r.Effect.Kept)
+	add(kept > s.Effect.Kept, "It keeps %d irregular changes, where you were shown %d. Your report lists them.", kept, s.Effect.Kept)
 	add(s.Effect.Verdicts != r.Effect.Verdicts, "It undoes other changes, as it does if a thief has written since.")
 	only := func(sign string, in, other *Effect) {
 		for _, line := range in.Lines {

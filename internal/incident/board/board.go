@@ -1,6 +1,7 @@
 package board
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +23,14 @@ type Board struct {
 	Replies map[sig.PublicKey]PostedReply
 	// Problems say which letters were passed over, and why.
 	Problems []string
+
+	parsed map[sig.PublicKey]parsedCall
+}
+
+type parsedCall struct {
+	body []byte
+	call *Call
+	err  error
 }
 
 // A PostedCall is a Call with its envelope.
@@ -39,20 +48,25 @@ type PostedReply struct {
 
 // New returns a board with no letters.
 func New(chain *trust.Chain) *Board {
-	return &Board{Chain: chain, Replies: map[sig.PublicKey]PostedReply{}}
+	return &Board{Chain: chain, Replies: map[sig.PublicKey]PostedReply{}, parsed: map[sig.PublicKey]parsedCall{}}
 }
 
 // Read returns the board of some letters.
-func Read(chain *trust.Chain, letters []mailbox.Letter) *Board {
-	b := New(chain)
+func Read(chain *trust.Chain, letters []mailbox.Letter) *Board { return New(chain).Next(letters) }
+
+// Next returns the board of a later look, and leaves b as it is. A commander's letter that has not changed gives the very
+// same Call, since each colleague's note of progress would otherwise have every record parsed again, and every thief's letter.
+func (b *Board) Next(letters []mailbox.Letter) *Board {
+	next := New(b.Chain)
 	for _, l := range letters {
 		if l.Role == mailbox.Commander {
-			b.AddCall(l.From, l.Sent, l.Body)
+			next.parsed[l.From] = b.parsed[l.From]
+			next.AddCall(l.From, l.Sent, l.Body)
 		} else {
-			b.AddReply(l.From, l.Sent, l.Body)
+			next.AddReply(l.From, l.Sent, l.Body)
 		}
 	}
-	return b
+	return next
 }
 
 // AddCall takes a commander's letter. An empty one has withdrawn its call.
@@ -60,15 +74,19 @@ func (b *Board) AddCall(from sig.PublicKey, sent time.Time, body []byte) {
 	if len(body) == 0 {
 		return
 	}
-	call, err := ParseCall(body)
-	if err == nil {
-		err = call.Check(b.Chain)
+	p := b.parsed[from]
+	if !bytes.Equal(p.body, body) {
+		p.body = body
+		if p.call, p.err = ParseCall(body); p.err == nil {
+			p.err = p.call.Check(b.Chain)
+		}
+		b.parsed[from] = p
 	}
-	if err != nil {
-		b.Problems = append(b.Problems, fmt.Sprintf("the letter of the commander %s is passed over: %.500q", from, err.Error()))
+	if p.err != nil {
+		b.Problems = append(b.Problems, fmt.Sprintf("the letter of the commander %s is passed over: %.500q", from, p.err.Error()))
 		return
 	}
-	b.Calls = append(b.Calls, PostedCall{call, from, sent})
+	b.Calls = append(b.Calls, PostedCall{p.call, from, sent})
 }
 
 // AddReply takes a trustee's letter.

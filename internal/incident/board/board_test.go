@@ -2,6 +2,7 @@ package board_test
 
 import (
 	"bytes"
+	"compress/flate"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -158,6 +160,12 @@ func TestOnlyAFreshReadyForThisProposalCounts(t *testing.T) {
 	if !b.Status(&board.Call{Proposal: p, Fence: p.Fence()}, now).Trustees[0].Ready {
 		t.Error("nobody can be ready once the registry has stopped")
 	}
+	upkeep := board.Propose(trust.Upkeep, chain.Current(), "a new witness")
+	b.AddReply(trustees[0].Key, now, (&board.Reply{State: board.Ready, Proposal: upkeep.Digest()}).Marshal())
+	b.AddReply(trustees[1].Key, now, ready(chain, upkeep, now).Marshal())
+	if !b.Status(&board.Call{Proposal: upkeep, Fence: upkeep.Fence()}, now).Trustees[0].Ready {
+		t.Error("one trustee's checkpoint holds up an upkeep, for which nobody reads the log")
+	}
 }
 
 func TestTheStageFollowsCheckedSignatures(t *testing.T) {
@@ -200,6 +208,37 @@ func TestTheStageFollowsCheckedSignatures(t *testing.T) {
 	expect(call, board.Opening, config.TrusteeQuorum)
 	b = board.New(trusttest.Extend(t, chain, b.Signed(record).(*trust.Record)))
 	expect(nil, board.Complete, config.TrusteeQuorum)
+}
+
+func TestALettersWorkIsInProportionToItsBytes(t *testing.T) {
+	chain, p, _ := scene(t)
+	call := &board.Call{Proposal: p, Fence: p.Fence(), Receipts: [][]byte{make([]byte, 1<<20)}}
+	body := call.Marshal(drafter)
+	text, signature, err := board.Unseal(body)
+	if err != nil {
+		t.Fatalf("a letter that would deflate well cannot be read: %v", err)
+	}
+	if _, err := board.ParseCall(board.Deflate(signature, text, flate.BestCompression)); err == nil {
+		t.Error("a letter may inflate a thousandfold")
+	}
+
+	look := func(body []byte) []mailbox.Letter {
+		return []mailbox.Letter{{Role: mailbox.Commander, From: commander, Body: body}}
+	}
+	first := board.Read(chain, look(body))
+	if again := first.Next(look(slices.Clone(body))); again.Calls[0].Call != first.Calls[0].Call {
+		t.Error("the same letter is parsed again")
+	}
+	for name, edit := range map[string]func(*board.Proposal){
+		"reason":   func(p *board.Proposal) { p.Reason = strings.Repeat("a", 1001) },
+		"proposal": func(p *board.Proposal) { p.Operators = make([]sig.PublicKey, 40_000) },
+	} {
+		large := *p
+		edit(&large)
+		if b := first.Next(look((&board.Call{Proposal: &large, Fence: large.Fence()}).Marshal(drafter))); b.Calls != nil || len(b.Problems) != 1 {
+			t.Errorf("too long a %s gives %d calls, and %q", name, len(b.Calls), b.Problems)
+		}
+	}
 }
 
 func FuzzCall(f *testing.F) {

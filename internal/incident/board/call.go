@@ -37,6 +37,11 @@ const (
 	callDomain = "cadastre/call/v1\n"
 	// maxCall bounds what a letter may inflate to. Its record must fit in a trust file.
 	maxCall = trust.MaxFileBytes
+	// A reader paces each slot by its bytes, so a letter's work must be in proportion to those.
+	// Huffman's code alone takes a bit for each byte, so any text can keep within mostInflation.
+	mostInflation = 8
+	// An open proposal is gone through again at each look, whoever posted it. A larger one goes by file.
+	maxProposal, maxReason = 2 << 20, 1000
 )
 
 // Marshal returns the letter's body: the signature of the proposal's Drafter, and the deflated JSON that it signs.
@@ -52,17 +57,25 @@ func (c *Call) Marshal(drafter *sig.PrivateKey) []byte {
 // seal deflates since a record goes to each trustee while writes are stopped, and is mostly base64.
 func seal(text []byte, drafter *sig.PrivateKey) []byte {
 	signature := drafter.Sign(entry.Sum(callDomain, text))
+	body := deflate(signature, text, flate.BestSpeed)
+	if len(text) > mostInflation*len(body) {
+		return deflate(signature, text, flate.HuffmanOnly)
+	}
+	return body
+}
+
+func deflate(signature sig.Signature, text []byte, level int) []byte {
 	body := bytes.NewBuffer(signature[:])
-	w, _ := flate.NewWriter(body, flate.BestSpeed) // none of these can fail on a buffer
+	w, _ := flate.NewWriter(body, level) // none of these can fail on a buffer
 	_, _ = w.Write(text)
 	_ = w.Close()
 	return body.Bytes()
 }
 
 func unseal(body []byte) (text []byte, signature sig.Signature, err error) {
-	deflated := body[copy(signature[:], body):]
-	if text, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(deflated)), maxCall+1)); len(text) > maxCall {
-		err = fmt.Errorf("it inflates to over %d bytes", maxCall)
+	deflated, limit := body[copy(signature[:], body):], min(maxCall, mostInflation*len(body))
+	if text, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(deflated)), int64(limit)+1)); len(text) > limit {
+		err = fmt.Errorf("it inflates to over %d bytes", limit)
 	}
 	return text, signature, err
 }
@@ -99,9 +112,12 @@ func ParseCall(body []byte) (_ *Call, err error) {
 	return c, nil
 }
 
-// Check refuses a call whose parts do not belong together, or to the chain's newest epoch.
+// Check refuses a call that is too large, or whose parts do not belong together, or to the chain's newest epoch.
 // It does not check the record's head or roots: see ceremony.NewReview.
 func (c *Call) Check(chain *trust.Chain) error {
+	if len(c.Proposal.Reason) > maxReason || len(c.Proposal.Marshal()) > maxProposal {
+		return fmt.Errorf("the mailbox takes a reason of %d bytes at most, and a proposal of %d with its ruling", maxReason, maxProposal)
+	}
 	if err := c.Proposal.Check(chain); err != nil {
 		return err
 	}

@@ -1,3 +1,3 @@
 package board
 
-var Seal, Unseal = seal, unseal
+var Seal, Unseal, Deflate = seal, unseal, deflate

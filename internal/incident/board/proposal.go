@@ -151,7 +151,7 @@ func (p *Proposal) Check(chain *trust.Chain) error {
 func (p *Proposal) Describe(chain *trust.Chain) string {
 	lines := []string{
 		fmt.Sprintf("%s of %s: it closes epoch %d, and opens epoch %d.", strings.ToUpper(string(p.Kind)), p.Registry, p.Epoch, p.Epoch+1),
-		fmt.Sprintf("Reason given: %.1000q", p.Reason),
+		fmt.Sprintf("Reason given: %q", p.Reason),
 		"", "It changes:",
 	}
 	now := chain.Current().Record

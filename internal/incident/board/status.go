@@ -153,8 +153,8 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 			line.Signed = line.SignedFence
 		}
 		if reply, ok := b.Replies[t.Key]; ok {
-			// If no recent checkpoint is known, the registry has stopped, and nobody can lag behind it.
-			lags := now.Sub(newest) < FreshFor && newest.Sub(checked[t.Key]) > FreshFor
+			// If no recent checkpoint is known, the registry has stopped, and nobody can lag behind it. For an upkeep nobody reads the log.
+			lags := s.Kind == trust.Recovery && now.Sub(newest) < FreshFor && newest.Sub(checked[t.Key]) > FreshFor
 			line.State, line.Detail = reply.standing(proposal, record, lags, now)
 			line.Ready = line.State == Ready
 		}

@@ -21,8 +21,8 @@ type Review struct {
 	Statement trust.Statement
 	// Config holds the trustees who decide on it.
 	Config *trust.Config
-	// Changes is how a record's config and registrar's keys differ from those before, and which bases it drops.
-	Changes []string
+	// Changes is how a record's config and registrar's keys differ from those before. It ends with the DroppedBases.
+	Changes, DroppedBases []string
 	// Weight is what a draft's answers prove about its head. It is nil for anything else.
 	Weight *trust.Weight
 	// Ending, if not nil, has the last entries of an upkeep's head, which no quorum of
@@ -78,7 +78,8 @@ func reviewRecord(r *trust.Record, chain *trust.Chain) (*Review, error) {
 		review.Changes = append(review.Changes, RegistrarChanges(chain.UpTo(e.Number).Registrars(), r.Pool)...)
 	}
 	closing := chain.UpTo(e.Number)
-	review.Changes = append(review.Changes, droppedBases(closing, r)...)
+	review.DroppedBases = droppedBases(closing, r)
+	review.Changes = append(review.Changes, review.DroppedBases...)
 	// Only a draft is held to more. An approved record may come from the log, where it
 	// has no proofs, or from an earlier release.
 	if e.Config.Approved(r) == nil {

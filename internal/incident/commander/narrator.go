@@ -56,14 +56,15 @@ func (n *narrator) warnOfOthers(b *board.Board, letters []mailbox.Letter, drafte
 			continue
 		}
 		var author sig.PublicKey
-		if call, err := board.ParseCall(l.Body); err == nil {
-			author = call.Proposal.Drafter
+		posted := slices.IndexFunc(b.Calls, func(c board.PostedCall) bool { return c.From == l.From })
+		if posted >= 0 {
+			author = b.Calls[posted].Proposal.Drafter
 		}
 		switch isEarlierRuns := (author == drafter || len(l.Body) == 0) && l.Sent.Before(n.began); {
 		case l.From == n.key && !isEarlierRuns:
 			n.told.say(n.log, "overwritten", fmt.Sprintf("WARNING: SOMEONE ELSE is writing to the mailbox with your key, %s. Unless that is this command in another --dir, the key is stolen. "+
 				"Tell the trustees to sign only the words that they hear from you. Then run this again with a trustee's key or another operator's as %s, or go on by files", n.key, n.keyFlag))
-		case l.From != n.key && author != drafter && slices.ContainsFunc(b.Calls, func(c board.PostedCall) bool { return c.From == l.From }):
+		case l.From != n.key && author != drafter && posted >= 0:
 			n.told.say(n.log, l.From.String(), fmt.Sprintf("WARNING: the key %s has another proposal in the mailbox. The trustees must sign only the words that they hear from you", l.From))
 		}
 	}

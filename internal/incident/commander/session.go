@@ -119,7 +119,7 @@ func (s *session) see(view mailbox.View) {
 		return
 	}
 	others := slices.DeleteFunc(slices.Clone(view.Letters), func(l mailbox.Letter) bool { return l.Mine })
-	b := board.Read(s.chain, others)
+	b := s.latest().Next(others)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(others) < len(view.Letters) {
