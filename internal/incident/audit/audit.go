@@ -198,7 +198,10 @@ func (r *Result) Save(dir string) error {
 	}
 	if r.shelf != nil {
 		folder, err := saved.ClaimFolder(dir, r.shelf)
-		return cmp.Or(err, r.saved.Keep(folder))
+		if err = cmp.Or(err, r.noteBelieved(folder)); err != nil {
+			return err
+		}
+		return r.saved.Keep(folder)
 	}
 	return r.saved.Keep(dir)
 }

@@ -65,11 +65,12 @@ func (d Dispute) String() string {
 	return fmt.Sprintf("%s signed the base %.16s at entry %d, where this machine computed %.16s", strings.Join(d.Signers, " and "), d.Digest, d.Size, d.Computed)
 }
 
-// Disputes returns those among known, given the vouches that this machine computed.
-func Disputes(chain *trust.Chain, mine, known []*trust.Vouch) (found []Dispute) {
+// Disputes returns those among known.
+func (s *Sitting) Disputes(chain *trust.Chain, known []*trust.Vouch) (found []Dispute) {
+	mine := s.Vouches
 	for _, theirs := range Known(chain, known) {
 		i := slices.IndexFunc(mine, func(v *trust.Vouch) bool { return v.Base.Size == theirs.Size })
-		if i >= 0 && mine[i].Base != theirs.BaseID {
+		if i >= 0 && mine[i].Base != theirs.BaseID && !slices.Contains(s.alike, theirs.BaseID) {
 			found = append(found, Dispute{theirs.SignedBase, mine[i].Base.Digest})
 		}
 	}

@@ -25,6 +25,8 @@ type Sitting struct {
 	Audit *audit.Result
 	// Vouches are unsigned, and in order of size. This machine computed the base of each.
 	Vouches []*trust.Vouch
+	// alike are the same bases in other versions.
+	alike []trust.BaseID
 }
 
 // Sit replays the log to its newest saved checkpoint, from the best vouched base. known are the good vouches so far.
@@ -49,7 +51,7 @@ func Sit(ctx context.Context, a *audit.Auditor, known []*trust.Vouch) (*Sitting,
 		return nil, err
 	}
 	vouches, err := d.finish(sizes)
-	return &Sitting{Audit: r, Vouches: vouches}, err
+	return &Sitting{Audit: r, Vouches: vouches, alike: d.alike}, err
 }
 
 // savedHead settles on the newest fully cosigned checkpoint.
@@ -98,7 +100,8 @@ func AtRecovery(ctx context.Context, a *audit.Auditor, r *audit.Result, record *
 	}
 	d.held = []uint64{size}
 	if !d.isDone(size) {
-		err = r.MakeBases(ctx, bases.RecordsOf(a.Chain, record), d.held, d)
+		const withStretch = false // which could take a download, on the link that the opening needs
+		err = r.MakeBases(ctx, bases.RecordsOf(a.Chain, record), d.held, withStretch, d)
 	}
 	vouches, unsaved := d.finish(d.held)
 	if err = cmp.Or(err, unsaved); err != nil {
