@@ -7,7 +7,6 @@ package bases
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -28,8 +27,6 @@ const MaxTextBytes = 8 << 20
 const (
 	headerStart = "cadastre base "
 	header      = headerStart + "v1"
-	// stretchHeader is that of a base which lists any bare chunk.
-	stretchHeader = headerStart + "v2"
 )
 
 // ErrVersion is the error for a description of a later version, which a reader passes over.
@@ -46,23 +43,14 @@ type Base struct {
 	Rules uint64
 
 	StateRoot, CarryHash, CountRoot entry.Hash
-	// Bare is empty in version 1. In version 2 it has a hash for each chunk of its stretch (stretch.go).
-	Bare []entry.Hash
 	// Pieces are those of the state, then of the carry, then of the count.
 	Pieces []Piece
 }
 
 // Text is the form whose digest names the base.
 func (b *Base) Text() []byte {
-	first := header
-	if len(b.Bare) > 0 {
-		first = stretchHeader
-	}
 	text := fmt.Appendf(nil, "%s\nregistry %s\nepoch %d\ntree %d %s\nrules %d\nstate %s\ncarry %s\ncount %s\n",
-		first, b.Registry, b.Epoch, b.Tree.Size, b.Tree.Root, b.Rules, b.StateRoot, b.CarryHash, b.CountRoot)
-	for _, hash := range b.Bare {
-		text = fmt.Appendf(text, "bare %s\n", hash)
-	}
+		header, b.Registry, b.Epoch, b.Tree.Size, b.Tree.Root, b.Rules, b.StateRoot, b.CarryHash, b.CountRoot)
 	for _, p := range b.Pieces {
 		text = fmt.Appendf(text, "piece %s %d %s\n", p.Kind, p.Length, p.Hash)
 	}
@@ -92,7 +80,7 @@ func parse(text []byte) (*Base, error) {
 	switch {
 	case !strings.HasPrefix(first, headerStart):
 		return nil, fmt.Errorf("it does not begin with %q", header)
-	case first != header && first != stretchHeader:
+	case first != header:
 		return nil, fmt.Errorf("%w: %.40q", ErrVersion, first)
 	}
 	b := new(Base)
@@ -107,7 +95,7 @@ func parse(text []byte) (*Base, error) {
 	if b.Epoch == 0 || b.Tree.Size == 0 {
 		return nil, errors.New("a base has at least one epoch and one entry")
 	}
-	return b, cmp.Or(b.checkStretch(), checkPieces(b.Pieces))
+	return b, checkPieces(b.Pieces)
 }
 
 func (b *Base) read(line string) (err error) {
@@ -130,10 +118,6 @@ func (b *Base) read(line string) (err error) {
 		b.CarryHash, err = entry.ParseHash(value)
 	case "count":
 		b.CountRoot, err = entry.ParseHash(value)
-	case "bare":
-		var hash entry.Hash
-		hash, err = entry.ParseHash(value)
-		b.Bare = append(b.Bare, hash)
 	case "piece":
 		var p Piece
 		p, err = parsePiece(value)

@@ -70,33 +70,7 @@ func TestTheSampleIsReadAndWrittenAgain(t *testing.T) {
 }
 
 func TestADescriptionHasOneSpelling(t *testing.T) {
-	hasOneSpelling(t, string(sample("description")))
-	hasOneSpelling(t, string(stretchedSample()))
-}
-
-func stretchedSample() []byte { return must(os.ReadFile("testdata/v2/description")) }
-
-func TestAStretchBeginsAtTheStrideBefore(t *testing.T) {
-	const chunks = Stride / ChunkSize
-	for size, want := range map[uint64][2]uint64{1: {0, 0}, ChunkSize: {0, 1}, Stride: {0, chunks}, Stride + 1: {chunks, chunks}, 3*Stride - 1: {2 * chunks, 3*chunks - 1}} {
-		if first, end := StretchOf(size); [2]uint64{first, end} != want {
-			t.Errorf("a base of %d entries lists the chunks from %d up to %d", size, first, end)
-		}
-	}
-	b := must(Parse(stretchedSample()))
-	for n := uint64(chunks - 1); n < chunks+4; n++ {
-		if hash, isListed := b.BareHash(n); isListed != (n >= chunks && n < chunks+3) || hash.IsZero() != (n != chunks && n != chunks+2) {
-			t.Errorf("of chunk %d it says %s, %t", n, hash, isListed)
-		}
-	}
-	for _, mislabelled := range []string{strings.Replace(string(b.Text()), " v2\n", " v1\n", 1), strings.Replace(string(b.WithoutStretch().Text()), " v1\n", " v2\n", 1)} {
-		if _, err := Parse([]byte(mislabelled)); err == nil {
-			t.Errorf("this is taken:\n%s", mislabelled)
-		}
-	}
-}
-
-func hasOneSpelling(t *testing.T, text string) {
+	text := string(sample("description"))
 	lines := slices.Collect(strings.Lines(text))
 	for i := range lines {
 		for _, edited := range [][]string{slices.Delete(slices.Clone(lines), i, i+1), slices.Insert(slices.Clone(lines), i, lines[i])} {
@@ -108,7 +82,7 @@ func hasOneSpelling(t *testing.T, text string) {
 	if got := must(Parse([]byte("\ufeff" + strings.ReplaceAll(text, "\n", "\r\n")))); string(got.Text()) != text {
 		t.Error("an editor's marks change it")
 	}
-	if _, err := Parse([]byte(strings.Replace(text, "base v", "base v3", 1))); !errors.Is(err, ErrVersion) {
+	if _, err := Parse([]byte(strings.Replace(text, " v1\n", " v2\n", 1))); !errors.Is(err, ErrVersion) {
 		t.Errorf("a later version gives %v", err)
 	}
 }
@@ -193,7 +167,6 @@ func TestAnOperationThatItsEpochLacksNamesNobody(t *testing.T) {
 
 func FuzzDescription(f *testing.F) {
 	f.Add(sample("description"))
-	f.Add(stretchedSample())
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if b, err := Parse(text); err == nil && must(Parse(b.Text())).ID() != b.ID() {
 			t.Error("it does not come back")

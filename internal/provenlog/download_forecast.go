@@ -28,14 +28,10 @@ func (l *Log) Meter(ctx context.Context, step string, first uint64) *progress.Me
 
 func (l *Log) meter(ctx context.Context, step string, work progress.Work, chunks []uint64) *progress.Meter {
 	out := l.Progress
-	distant := slices.DeleteFunc(slices.Clone(chunks), func(n uint64) bool { return out == nil || l.IsAtHand(n) })
+	distant := slices.DeleteFunc(slices.Clone(chunks), func(n uint64) bool { return out == nil || !l.isDistant(n) })
 	nodes := stored.NewFetcher(storedSources(l.Tree.Sources()), l.ChunkHash)
 	if len(distant) > fewChunks {
-		isBare := func(n uint64) bool { _, ok := l.bareHash(n); return ok }
-		if slices.ContainsFunc(distant, isBare) {
-			work.Bytes = l.bareFetcher().Bytes(ctx, slices.DeleteFunc(slices.Clone(distant), func(n uint64) bool { return !isBare(n) }))
-		}
-		work.Bytes += nodes.Bytes(ctx, slices.DeleteFunc(distant, isBare))
+		work.Bytes = nodes.Bytes(ctx, distant)
 	}
 	own, size := keeperAmong(l.Tree.Sources()), humanize.Bytes(work.Bytes)
 	switch {

@@ -31,8 +31,6 @@ type Log struct {
 	Repairs *Repairs
 	// Fingerprints, if not nil, are shared with the earlier and later readings of this process.
 	Fingerprints *stored.Fingerprints
-	// Stretches, if not nil, let Replayed give some chunks without their signatures.
-	Stretches Stretches
 	// Progress, if not nil, is told what long reads will download, and how they are going.
 	Progress *progress.Log
 	// ProveElsewhere, if not nil, is offered the chunks of ProveRest first. It calls TookElsewhere for those that it has had proven.
@@ -113,7 +111,6 @@ func (l *Log) Again() *Log {
 	again.Repairs = l.Repairs.forReading()
 	again.Progress = l.Progress
 	again.Fingerprints = l.Fingerprints
-	again.Stretches = l.Stretches
 	return again
 }
 

@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/provenlog/owncopy"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive/segment"
 )
@@ -15,8 +14,8 @@ import (
 // link's queue would choose among them, and it takes the oldest chunks first.
 const stockedAtOnce = 4
 
-// roomAhead is what StockUp leaves for the chunks under way, and for six hours of 200 new entries a second.
-const roomAhead = (stockedAtOnce + 64) * owncopy.ChunkBytes
+// roomForGrowth is the entries that StockUp leaves room for beyond the head: six hours of 200 a second.
+const roomForGrowth = 1 << 22
 
 // LeaveFree is owncopy.Copy.LeaveFree, if there is an own copy.
 func (l *Log) LeaveFree(bytes uint64) {
@@ -29,7 +28,7 @@ func (l *Log) LeaveFree(bytes uint64) {
 // It begins no more once the disk is full, or isWanted reports false. Those under way are finished, so no byte is wasted.
 // It returns the entry down to which it went. A chunk that no node gives is left to the replay, which says so.
 func (l *Log) StockUp(ctx context.Context, first uint64, isWanted func() bool) (reached uint64) {
-	own, stored := keeperAmong(l.Tree.Sources()), l.Again().Replayed()
+	own, stored := keeperAmong(l.Tree.Sources()), l.Again().Stored()
 	meter := l.Progress.Meter("fetching ahead", l.Tree.Size()-min(first, l.Tree.Size()))
 	defer meter.Stop()
 	var fetching errgroup.Group
@@ -40,9 +39,9 @@ func (l *Log) StockUp(ctx context.Context, first uint64, isWanted func() bool) (
 	}
 	for reached = l.Tree.Size(); own != nil && reached > first; {
 		n := (reached - 1) / stitch.ChunkSize
-		if !l.IsAtHand(n) {
+		if l.isDistant(n) {
 			walker := <-walkers
-			if ctx.Err() != nil || !isWanted() || own.Room(l.Tree.Size()) < roomAhead {
+			if ctx.Err() != nil || !isWanted() || !own.HasRoomFor(l.Tree.Size()+roomForGrowth, n) {
 				break
 			}
 			fetching.Go(func() error {

@@ -25,7 +25,7 @@ func TestStockingUpGoesBackwardsAndFetchesNothingTwice(t *testing.T) {
 
 	always, disk := func() bool { return true }, keeperAmong(l.Tree.Sources())
 	free := disk.Free
-	disk.Free = func() uint64 { return 1<<30 + 5000 + roomAhead - 1 }
+	disk.Free = func() uint64 { return 1<<30 + 5000 + (roomForGrowth/stitch.ChunkSize+1)*owncopy.ChunkBytes }
 	l.LeaveFree(5000)
 	want("on a full disk", l.StockUp(t.Context(), 0, always), 3, 3)
 

@@ -24,9 +24,6 @@ type Bases struct {
 	RootAt func(size uint64) (checkpoint.Hash, error)
 	// Keep, if set, returns what takes the pieces of the base of that size, or nil to drop them.
 	Keep func(size uint64) bases.Keep
-	// WithStretch makes them in version 2. Origin, if set, is the base that the replay goes back to, and spares reading the chunks that it lists.
-	WithStretch bool
-	Origin      *bases.Base
 	// IfPassed leaves out each base that would take another replay, or fail with ErrGap.
 	IfPassed bool
 	// Made is given each base once its pieces are kept. It is called for one at a time, and not always in order of size.
@@ -41,7 +38,7 @@ func MakeBases(ctx context.Context, log Log, options Options) error {
 		return err
 	}
 	defer maker.close()
-	return maker.makeRest(ctx, maker.hashing(log), options, nil)
+	return maker.makeRest(ctx, log, options, nil)
 }
 
 // ErrGap is the error for a base whose entries are not all at hand.
@@ -53,7 +50,6 @@ func replayMakingBases(ctx context.Context, log Log, options Options) (*Result, 
 		return nil, err
 	}
 	defer maker.close()
-	log = maker.hashing(log)
 	result, err := job{Log: log, Options: options, maker: maker}.play(ctx)
 	if err != nil {
 		return nil, err
@@ -68,7 +64,6 @@ func replayMakingBases(ctx context.Context, log Log, options Options) (*Result, 
 type baseMaker struct {
 	*Bases
 	left []uint64
-	bare bareHashes
 	// ctx is that of the writing, which outlasts the scan that it begins in.
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -280,11 +275,6 @@ func (r *run) writeBase(ctx context.Context, m *baseMaker, result *Result) error
 	b := &bases.Base{Registry: m.Records.Registry, Epoch: m.Records.LastTakenIn(size), Tree: checkpoint.Tree{Size: size, Root: root}}
 	if result.Ledger.Finder().Next(r.lastRecoveryBefore(size)) < size {
 		b.Rules = r.version(size - 1)
-	}
-	if m.WithStretch {
-		if b.Bare, err = r.stretchOf(ctx, m, result); err != nil {
-			return fmt.Errorf("making the base of %d entries: %w", size, err)
-		}
 	}
 	var keep bases.Keep
 	if m.Keep != nil {

@@ -44,13 +44,11 @@ type recordCheck struct {
 	QuarantineRoot entry.Hash `json:"quarantine_root"`
 	Quarantined    int        `json:"quarantined"`
 	// Base is nil if the replay began at entry 0.
-	Base *trust.SignedBase `json:"base"`
-	// Stretches are the later bases on whose word it took some signatures.
-	Stretches   []trust.SignedBase `json:"stretches,omitempty"`
-	Effect      *explain.Impact    `json:"effect"`
-	KeyChanges  []string           `json:"key_changes"`
-	Signers     []string           `json:"signers"`
-	Description string             `json:"description"`
+	Base        *trust.SignedBase `json:"base"`
+	Effect      *explain.Impact   `json:"effect"`
+	KeyChanges  []string          `json:"key_changes"`
+	Signers     []string          `json:"signers"`
+	Description string            `json:"description"`
 }
 
 // checkFlags are those of a trustee who recomputes a record.
@@ -323,7 +321,6 @@ func newRecordCheck(review *ceremony.Review, d *recheck.Decision, note string) *
 		Words:          ceremony.Words(ceremony.Digest(record)),
 		Quarantined:    f.Quarantined,
 		Base:           f.Base,
-		Stretches:      f.Stretches,
 		KeyChanges:     review.Changes,
 		StateRoot:      d.StateRoot,
 		QuarantineRoot: f.QuarantineRoot,

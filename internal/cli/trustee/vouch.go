@@ -175,7 +175,7 @@ func (f *vouchFlags) run(cmd *cobra.Command) error {
 	}
 	since, _ := f.known(ctx) // Colleagues may have sat meanwhile.
 	known = slices.Concat(known, since)
-	result.Disputes = s.Disputes(a.Chain, known)
+	result.Disputes = sitting.Disputes(a.Chain, s.Vouches, known)
 	if err := f.sign(cmd, result, s.Vouches); err != nil {
 		return errors.Join(result.found(), err)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/load"
@@ -61,8 +60,6 @@ type board struct {
 
 	// lastSat is the size of the newest base so far.
 	lastSat uint64
-	// bare has the hash of each chunk that a base lists.
-	bare map[uint64]merkle.Hash
 	// What a trustee cannot do without: the entries from the base on, the base itself, and what was logged during the incident.
 	entryBytes, baseBytes uint64
 	laterBytes            uint64
@@ -70,7 +67,7 @@ type board struct {
 }
 
 func newBoard(in *incident) (*board, error) {
-	b := &board{in: in, BoardOptions: *in.options.Board, result: new(BoardResult), struck: make(chan struct{}), bare: map[uint64]merkle.Hash{}}
+	b := &board{in: in, BoardOptions: *in.options.Board, result: new(BoardResult), struck: make(chan struct{})}
 	in.result.BoardResult = b.result
 	e := in.expected
 	switch {
@@ -115,10 +112,8 @@ func (b *board) setUp(ctx context.Context) (err error) {
 	var err1, err2 error
 	b.logBytes, err1 = in.Dir.EntryBytes(0, in.expected.Head.Size)
 	b.entryBytes, err2 = in.Dir.EntryBytes(b.result.Base, in.expected.Head.Size)
-	spared, err3 := b.awaitBare(ctx)
-	b.entryBytes -= min(b.entryBytes, spared)
 	b.liar, err = in.startLyingMirror()
-	return errors.Join(err, err1, err2, err3, in.cluster.Kill(down...))
+	return errors.Join(err, err1, err2, in.cluster.Kill(down...))
 }
 
 // needs returns the bytes that a party cannot do without, and says what they are.
@@ -127,7 +122,7 @@ func (b *board) needs(p *party) (bytes uint64, what string) {
 	if p == b.in.operator || b.result.Base == 0 {
 		return b.logBytes + later, fmt.Sprintf("the whole log without hints, and %.1f MB of new signatures", float64(later)/1e6)
 	}
-	return b.baseBytes + b.entryBytes + later, fmt.Sprintf("%.1f MB of the base at entry %d, %.1f of the entries after it without hints or vouched signatures, and %.1f of new signatures",
+	return b.baseBytes + b.entryBytes + later, fmt.Sprintf("%.1f MB of the base at entry %d, %.1f of the entries after it without hints, and %.1f of new signatures",
 		float64(b.baseBytes)/1e6, b.result.Base, float64(b.entryBytes)/1e6, float64(later)/1e6)
 }
 

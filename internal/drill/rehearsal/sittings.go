@@ -159,7 +159,6 @@ func (b *board) keepBases(kept, made basestore.Folder) error {
 			useful = nil
 		}
 		useful = append(useful, base)
-		b.noteBare(base)
 	}
 	isFirst := b.lastSat == 0
 	if b.lastSat = useful[len(useful)-1].Tree.Size; isFirst {

@@ -57,9 +57,6 @@ type boardScene struct {
 	made   map[uint64]*bases.Base
 	// early lies before both bases, and middle between them. late follows the newer in the same chunk.
 	early, middle, late rules.Void
-	// clean lies between them too, in a chunk with no forgery. stretched is the newer base in version 2.
-	clean     rules.Void
-	stretched *bases.Base
 }
 
 func newBoardScene(t *testing.T) *boardScene {
@@ -74,12 +71,10 @@ func newBoardScene(t *testing.T) *boardScene {
 		}
 		s.enrol(handle)
 		void := rules.Void{Index: uint64(index), ID: must(entry.ParseChange(s.log[index])).ID()}
-		if index/chunk != cleanChunk {
-			s.do(&entry.AddNumbers{Range: block}, handle)
-		}
+		s.do(&entry.AddNumbers{Range: block}, handle)
 		return void
 	}
-	s.early, s.clean, s.middle = enrolAt(chunk+5, "EARLY"), enrolAt(2*chunk+5, "CLEAN"), enrolAt(3*chunk+5, "MIDDLE")
+	s.early, s.middle = enrolAt(chunk+5, "EARLY"), enrolAt(3*chunk+5, "MIDDLE")
 	s.do(&entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, "UNAPPROVED"), Setup: setup("UNAPPROVED")}, "UNAPPROVED")
 	s.late = enrolAt(newerBase+5, "LATE")
 	enrolAt(coldHead-5, "LAST")
@@ -95,15 +90,10 @@ func newBoardScene(t *testing.T) *boardScene {
 func (s *boardScene) makeBases(log [][]byte, sizes ...uint64) map[uint64]*bases.Base {
 	made := map[uint64]*bases.Base{}
 	ok(replay.MakeBases(s.Context(), replay.Log{Size: coldHead, Epochs: s.chain.Effects(), NewReader: replay.ReaderOf(0, log)}, replay.Options{Bases: &replay.Bases{
-		Records: bases.RecordsOf(s.chain, nil), Sizes: sizes, WithStretch: true,
+		Records: bases.RecordsOf(s.chain, nil), Sizes: sizes,
 		RootAt: func(size uint64) (checkpoint.Hash, error) { return merkle.RootOf(s.log[:size], 0, nil), nil },
 		Keep:   func(uint64) bases.Keep { return s.pieces.PutPiece },
-		Made: func(b *bases.Base) error {
-			if made[b.Tree.Size] = b.WithoutStretch(); s.stretched == nil && b.Tree.Size == newerBase {
-				s.stretched = b
-			}
-			return s.pieces.PutBase(b.WithoutStretch())
-		},
+		Made:   func(b *bases.Base) error { made[b.Tree.Size] = b; return s.pieces.PutBase(b) },
 	}}))
 	return made
 }
@@ -115,8 +105,6 @@ type laptop struct {
 	dir     string
 	vouches basestore.Folder
 	relay   *httptest.Server
-	// bare, if set, serves chunks without their signatures.
-	bare http.Handler
 
 	pulled, pulledOfBases atomic.Int64
 	// spoil, if set, is shown each reply before it is sent.
@@ -140,8 +128,6 @@ func (l *laptop) connect() {
 func (l *laptop) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reply := httptest.NewRecorder()
 	switch name := path.Base(r.URL.Path); {
-	case strings.HasPrefix(r.URL.Path, basestore.BarePath) && l.bare != nil:
-		l.bare.ServeHTTP(reply, r)
 	case strings.HasPrefix(r.URL.Path, basestore.PiecesPath):
 		http.ServeFile(reply, r, filepath.Join(string(l.pieces), "pieces", name))
 		l.pulledOfBases.Add(int64(reply.Body.Len()))
@@ -226,7 +212,6 @@ func TestAColdCheck(t *testing.T) {
 	t.Run("fetches one base however long it waits", func(t *testing.T) { s.laptop(t, older, newer).testWaitingLong() })
 	t.Run("chooses again when the ruling moves meanwhile", func(t *testing.T) { s.laptop(t, newer).testMovedRuling() })
 	t.Run("passes over a base that is of no use", func(t *testing.T) { s.testUselessBases(t) })
-	t.Run("reads chunks without their signatures", s.testBareChunks)
 	t.Run("leaves a false base to those who believe it", func(t *testing.T) { s.testFalseBase(t) })
 	t.Run("goes back for an irregular change that it is to void", func(t *testing.T) {
 		l := s.laptop(t, older, newer)

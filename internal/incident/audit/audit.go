@@ -198,10 +198,7 @@ func (r *Result) Save(dir string) error {
 	}
 	if r.shelf != nil {
 		folder, err := saved.ClaimFolder(dir, r.shelf)
-		if err = cmp.Or(err, r.noteBelieved(folder)); err != nil {
-			return err
-		}
-		return r.saved.Keep(folder)
+		return cmp.Or(err, r.saved.Keep(folder))
 	}
 	return r.saved.Keep(dir)
 }

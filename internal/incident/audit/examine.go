@@ -69,10 +69,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	if err := a.resolveRuling(ctx, r, drafted); err != nil {
 		return nil, err
 	}
-	job, starts, err := a.startsOf(ctx, r, drafted)
-	if err != nil {
-		return nil, err
-	}
+	job, starts := a.startsOf(ctx, r, drafted)
 	comparing, stopAsking := a.beginComparing(ctx, r)
 	defer stopAsking()
 	// The scan starts meanwhile, since only the holdings need these.
@@ -211,7 +208,6 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	if err := a.finishComparing(ctx, comparing, r); err != nil {
 		return nil, err
 	}
-	f.Stretches = eachOnce(from.believed, from.stretches.Believed())
 	f.UnexceptedPages = ruling.UnexceptedPages(f.Ruling, r.Replay, certified, tree.EntriesAt)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
@@ -272,10 +268,10 @@ func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Ref
 }
 
 func (a *Auditor) replay(ctx context.Context, options replay.Options, r *Result, earlier *saved.Progress, read *provenlog.Log, docs *documents.Check) (err error) {
-	r.input.Stored = read.Replayed()
+	r.input.Stored = read.Stored()
 	r.input.NewReader = read.NewReader
 	options.Documents = docs.Chunk
-	options.Building, options.Bases = a.Building, cmp.Or(a.basesOnTheWay(ctx, r), options.Bases)
+	options.Building, options.Bases = a.Building, cmp.Or(a.basesOnTheWay(r), options.Bases)
 	if earlier != nil {
 		options.From, r.Findings.Resumed = cmp.Or(earlier.Undecided, earlier.Replay), earlier.Tree.Size
 		// After a recovery the draft is gone because it was made final, and the sources are new.

@@ -28,25 +28,19 @@ func (r *Result) bases(records bases.Records, sizes []uint64, to BaseTaker) *rep
 }
 
 // basesOnTheWay returns those of Passes that lie after the base from which r's replay starts, or nil.
-func (a *Auditor) basesOnTheWay(ctx context.Context, r *Result) *replay.Bases {
+func (a *Auditor) basesOnTheWay(r *Result) *replay.Bases {
 	sizes := slices.DeleteFunc(slices.Clone(a.Passes), func(size uint64) bool { return size <= r.Findings.BaseSize() })
 	if len(sizes) == 0 || a.Taker == nil {
 		return nil
 	}
-	making := r.bases(bases.RecordsOf(a.Chain, nil), sizes, a.Taker)
-	if making.WithStretch = true; r.Findings.Base != nil {
-		making.Origin, _ = a.Bases.Describe(ctx, r.Findings.Base.BaseID) // Without it, its chunks are read.
-	}
-	return making
+	return r.bases(bases.RecordsOf(a.Chain, nil), sizes, a.Taker)
 }
 
 // MakeBases makes bases within a finished audit's head. That of the head itself takes no
-// replay, and any other one from the last waypoint before it. A stretch may take up to bases.Stride entries to be read again.
-func (r *Result) MakeBases(ctx context.Context, records bases.Records, sizes []uint64, withStretch bool, to BaseTaker) error {
-	making := r.bases(records, sizes, to)
-	making.WithStretch = withStretch
+// replay, and any other one from the last waypoint before it.
+func (r *Result) MakeBases(ctx context.Context, records bases.Records, sizes []uint64, to BaseTaker) error {
 	return replay.MakeBases(ctx, r.input, replay.Options{
-		Bases: making, Pending: r.Findings.Ruling,
+		Bases: r.bases(records, sizes, to), Pending: r.Findings.Ruling,
 		Prior: replay.Prior{From: r.Replay, Waypoints: r.waypoints(ctx)},
 	})
 }

@@ -29,9 +29,6 @@ type start struct {
 	waypoints replay.Waypoints
 	// counted is as ruling.Hearing.Counted.
 	counted func() *replay.Result
-	// stretches, unless nil, are those after base. believed are the ones on which the progress rests already.
-	stretches *coldstart.Stretches
-	believed  []trust.SignedBase
 }
 
 // shelf returns what names the folder for progress that rests on a base, or is nil for the directory itself. A sitting signs for
@@ -47,9 +44,9 @@ func (a *Auditor) shelf(base *trust.SignedBase) *trust.SignedBase {
 const shortTail = 1 << 20
 
 // startsOf returns the places from which r's replay could begin, the best first. The ruling must be resolved.
-func (a *Auditor) startsOf(ctx context.Context, r *Result, drafted *trust.Record) (coldstart.Job, []coldstart.Start, error) {
+func (a *Auditor) startsOf(ctx context.Context, r *Result, drafted *trust.Record) (coldstart.Job, []coldstart.Start) {
 	if a.Bases == nil {
-		return coldstart.Job{}, []coldstart.Start{{}}, nil
+		return coldstart.Job{}, []coldstart.Start{{}}
 	}
 	a.Bases.Look(a.Dir, a.Sources)
 	job := coldstart.Job{
@@ -63,16 +60,13 @@ func (a *Auditor) startsOf(ctx context.Context, r *Result, drafted *trust.Record
 		job.Reach = a.Chain.Reach(drafted)
 		a.Bases.Add(drafted.Vouches)
 	}
-	if err := a.forgetDisowned(job.Ruling); err != nil {
-		return job, nil, fmt.Errorf("deleting the progress that rests on a base which no longer counts: %w", err)
-	}
 	starts := job.Starts(a.Bases.Word())
 	if best := starts[0]; best.Replayed == 0 || best.Replayed+shortTail < job.Head.Size() || a.Purpose == ForSitting {
 		a.Bases.Ask(ctx, a.Log)
 		starts = job.Starts(a.Bases.Word())
 	}
-	a.preferStocked(ctx, r, starts)
-	return job, starts, nil
+	a.preferStocked(r.Head.Tree, starts)
+	return job, starts
 }
 
 // replayed is coldstart.Job.Replayed. It reads only headers, so the progress may yet prove to be of no use.
@@ -118,7 +112,7 @@ func (a *Auditor) open(ctx context.Context, r *Result, job coldstart.Job, starts
 			next.Replayed = 0
 			continue
 		}
-		if r.Log.Stretches = nil; s.base == nil {
+		if s.base == nil {
 			return s, nil
 		}
 		err := a.restOnBase(ctx, r, job, s)
@@ -141,12 +135,6 @@ func (a *Auditor) restOnBase(ctx context.Context, r *Result, job coldstart.Job, 
 	}
 	if err != nil {
 		return err
-	}
-	if s.believed, err = a.believedBefore(s.base); err != nil {
-		return err
-	}
-	if s.stretches = a.stretchesAfter(ctx, s.base, job.Head, job.Ruling); s.stretches != nil {
-		r.Log.Stretches = s.stretches
 	}
 	w := &baseWaypoint{ctx: ctx, base: b, finder: a.Bases, records: bases.RecordsOf(a.Chain, nil), input: r.input, entries: r.Log}
 	s.waypoints = w

@@ -8,8 +8,6 @@ import (
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/trust"
 )
 
 // AskForBases learns which are vouched, if the audit may start at one. It comes before StockUp.
@@ -31,7 +29,7 @@ func (a *Auditor) StockUp(ctx, wanted context.Context, s *settle.Standing) {
 	if base == nil {
 		return
 	}
-	read := a.logAfter(ctx, base, s.Head.Tree)
+	read := provenlog.NewLog(s.Head.Tree, provenlog.Lost(a.Chain.Records(0)...))
 	read.Progress = a.Log
 	a.sizeOwnCopy(ctx, read, size)
 	a.Log.Printf("waiting for the ruling: meanwhile fetching entries backwards, from %d to %d", size, base.Size)
@@ -43,31 +41,20 @@ func (a *Auditor) StockUp(ctx, wanted context.Context, s *settle.Standing) {
 
 // StockUpToRuling goes on fetching the entries of an earlier head that the Draft reaches, until wanted ends.
 func (a *Auditor) StockUpToRuling(ctx, wanted context.Context, s *settle.Standing) {
-	if base := a.Bases.Word().Ahead(s.Head.Tree.Size()); base != nil {
-		a.logAfter(ctx, base, s.Head.Tree).StockUp(ctx, max(base.Size, a.Draft.KnownReach()), func() bool { return wanted.Err() == nil })
-	}
-}
-
-// logAfter returns a head as a replay from a base would read it with no ruling. It is only for fetching.
-func (a *Auditor) logAfter(ctx context.Context, base *trust.SignedBase, tree *stitch.Tree) *provenlog.Log {
-	read := provenlog.NewLog(tree, provenlog.Lost(a.Chain.Records(0)...))
-	if stretches := a.stretchesAfter(ctx, base, tree, rules.Ruling{}); stretches != nil {
-		read.Stretches = stretches
-	}
-	return read
+	read := provenlog.NewLog(s.Head.Tree, provenlog.Lost(a.Chain.Records(0)...))
+	read.StockUp(ctx, a.Draft.KnownReach(), func() bool { return wanted.Err() == nil })
 }
 
 // preferStocked puts first the start for which StockUp has fetched all, if the best would take a download. Replaying
 // some months more from the disk is quicker than fetching a second state.
-func (a *Auditor) preferStocked(ctx context.Context, r *Result, starts []coldstart.Start) {
-	tree := r.Head.Tree
+func (a *Auditor) preferStocked(tree *stitch.Tree, starts []coldstart.Start) {
 	ahead := a.Bases.Word().Ahead(tree.Size())
 	if ahead == nil || a.Purpose == ForSitting || starts[0].Replayed > 0 || a.Bases.HasMostOf(starts[0].Base) || !a.Bases.HasMostOf(ahead) {
 		return
 	}
 	i := slices.IndexFunc(starts, func(s coldstart.Start) bool { return s.Base != nil && s.Base.BaseID == ahead.BaseID })
-	// StockUp comes to the oldest chunk last.
-	if i > 0 && a.logAfter(ctx, ahead, tree).IsAtHand(ahead.Size/stitch.ChunkSize) {
+	// The own copy keeps no chunk unless all later ones fit too.
+	if i > 0 && provenlog.NewLog(tree, nil).Kept(ahead.Size/stitch.ChunkSize) {
 		starts[0], starts[i] = starts[i], starts[0]
 	}
 }

@@ -113,7 +113,7 @@ func (c *Check) due() (sizes []uint64) {
 
 func (c *Check) isUnlike(b trust.SignedBase) bool {
 	n := c.noteOn(b.BaseID)
-	return n != nil && !n.shows(b.BaseID)
+	return n != nil && n.ID != b.BaseID
 }
 
 // OnTheWay returns the bases for the replay to make if it passes them, or nil.
@@ -137,7 +137,7 @@ func (c *Check) making() *replay.Bases {
 		}
 		return root, nil
 	}
-	return &replay.Bases{Records: bases.RecordsOf(c.Chain, nil), Sizes: sizes, RootAt: rootAt, WithStretch: true, Made: c.note}
+	return &replay.Bases{Records: bases.RecordsOf(c.Chain, nil), Sizes: sizes, RootAt: rootAt, Made: c.note}
 }
 
 // MakeRest makes those that the replay did not pass. options are as for replay.MakeBases.
@@ -163,10 +163,10 @@ func (c *Check) Outcome(ctx context.Context) (outcome findings.Bases) {
 		if n == nil {
 			continue
 		}
-		if n.shows(b.BaseID) {
+		if n.ID == b.BaseID {
 			outcome.True++
-		} else if why, want := c.faultOf(ctx, b.BaseID, n); why != "" {
-			outcome.False = append(outcome.False, findings.FalseBase{SignedBase: b, Want: want.Digest, Why: why})
+		} else if why := c.faultOf(ctx, b.BaseID, n); why != "" {
+			outcome.False = append(outcome.False, findings.FalseBase{SignedBase: b, Want: n.ID.Digest, Why: why})
 		}
 	}
 	outcome.Uncompared -= outcome.True + len(outcome.False)
@@ -174,19 +174,16 @@ func (c *Check) Outcome(ctx context.Context) (outcome findings.Bases) {
 }
 
 // faultOf says what is wrong with a base that has another digest than the replay's, or "" if another release may have made it truly.
-// It also returns the true base of the same version.
-func (c *Check) faultOf(ctx context.Context, id trust.BaseID, want *note) (string, trust.BaseID) {
+func (c *Check) faultOf(ctx context.Context, id trust.BaseID, want *note) string {
 	const patience = 3 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	got, err := c.Finder.Describe(ctx, id)
 	switch {
 	case errors.Is(err, bases.ErrVersion):
-		return "", trust.BaseID{}
+		return ""
 	case err != nil:
-		return "the log gives another digest", want.Stretched
-	case len(got.Bare) == 0:
-		return want.faultOf(got), want.ID
+		return "the log gives another digest"
 	}
-	return want.faultOf(got), want.Stretched
+	return want.faultOf(got)
 }

@@ -12,9 +12,7 @@ import (
 
 // A note is the base that a replay gave at one size.
 type note struct {
-	// ID is that of version 1, and Stretched that with its stretch. Release 0.16.0 noted only the first.
-	ID        trust.BaseID `json:"id"`
-	Stretched trust.BaseID `json:"stretched"`
+	ID trust.BaseID `json:"id"`
 	// Epoch is the last that it takes in, and Record the digest of that epoch's record.
 	Epoch  uint64     `json:"epoch"`
 	Record trust.Hash `json:"record"`
@@ -29,8 +27,6 @@ type note struct {
 // firstRules is the version of the rules that was the newest when bases were first made.
 const firstRules = 8
 
-func (n *note) shows(id trust.BaseID) bool { return id == n.ID || id == n.Stretched }
-
 func (n *note) faultOf(b *bases.Base) string {
 	switch {
 	case b.Tree.Root != n.Root:
@@ -43,8 +39,6 @@ func (n *note) faultOf(b *bases.Base) string {
 		return ""
 	case b.CarryHash != n.Carry:
 		return "its verdicts, or what else it carries, are not the log's"
-	case b.WithoutStretch().ID() == n.ID:
-		return "what it says of the entries and signatures of its stretch is not the log's"
 	}
 	return "its description is not the one that the log gives"
 }
@@ -58,11 +52,11 @@ func (c *Check) Recall() {
 
 // noteOn returns one that shows a base to be true, or else one that holds for this log at that size, or nil.
 func (c *Check) noteOn(id trust.BaseID) *note {
-	if i := slices.IndexFunc(c.notes, func(n note) bool { return n.shows(id) }); i >= 0 {
+	if i := slices.IndexFunc(c.notes, func(n note) bool { return n.ID == id }); i >= 0 {
 		return &c.notes[i]
 	}
 	for i, n := range slices.Backward(c.notes) {
-		if n.Stretched.Size != id.Size || n.Epoch != bases.RecordsOf(c.Chain, nil).LastTakenIn(id.Size) || n.Record != c.Chain.Epoch(n.Epoch).Digest {
+		if n.ID.Size != id.Size || n.Epoch != bases.RecordsOf(c.Chain, nil).LastTakenIn(id.Size) || n.Record != c.Chain.Epoch(n.Epoch).Digest {
 			continue
 		}
 		if root, known := c.Head.RootAt(id.Size); known && root == n.Root {
@@ -74,7 +68,7 @@ func (c *Check) noteOn(id trust.BaseID) *note {
 
 func (c *Check) note(b *bases.Base) error {
 	n := note{
-		ID: b.WithoutStretch().ID(), Stretched: b.ID(), Epoch: b.Epoch, Record: c.Chain.Epoch(b.Epoch).Digest,
+		ID: b.ID(), Epoch: b.Epoch, Record: c.Chain.Epoch(b.Epoch).Digest,
 		Root: b.Tree.Root, Rules: b.Rules, State: b.StateRoot, Carry: b.CarryHash, Count: b.CountRoot,
 	}
 	if c.notes = append(c.notes, n); c.Dir == "" {

@@ -37,8 +37,6 @@ type Finder struct {
 	// stateBytes is what StateBytes gave when the newest base was measured.
 	stateBytes uint64
 	measured   trust.BaseID
-	// undescribed are the bases for whose stretches it has asked in vain.
-	undescribed map[trust.BaseID]bool
 	// knowsAny is the only field that another goroutine reads.
 	knowsAny atomic.Bool
 }
@@ -47,7 +45,7 @@ type Finder struct {
 // isNewest says that a quorum of its last epoch's witnesses knew of no later record.
 func (f *Finder) Learn(chain *trust.Chain, isNewest bool) {
 	if known := f.word.Chain; known == nil || chain.Current().Number > known.Current().Number {
-		f.word, f.undescribed = Word{Chain: chain}, map[trust.BaseID]bool{}
+		f.word = Word{Chain: chain}
 	}
 	// It stays shown if the witnesses fall silent later. Or one lost poll would send a trustee back to entry 0.
 	if e := chain.Current(); isNewest && e.Number == f.word.Chain.Current().Number {

@@ -37,7 +37,6 @@
 //   - `base`: In a trustee's findings, the base from which the replay began: `size`, `digest`, and the `signers`
 //     who vouched for it in `epoch`. `sources` and `unwitnessed` then say nothing of nodes, and `review` begins
 //     there.
-//   - `stretches`: Later bases, in the same form, on whose word some signatures after `base` were taken to hold
 //   - `bases`: In anybody else's, how many vouched bases are `true` and `uncompared`, and the `false` ones, each
 //     as `base`, with the digest that the log gives in `want`, and `why`
 //   - `resumed`: How many entries an earlier run had checked, or else the size of `base`

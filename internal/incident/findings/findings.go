@@ -137,8 +137,6 @@ type Summary struct {
 	Replayed bool `json:"replayed"`
 	// Base, in a trustee's findings, is the one from which the replay began. Its signers' word stands for the entries before it.
 	Base *trust.SignedBase `json:"base,omitempty"`
-	// Stretches are later bases. Their signers' word stands for the signatures of some entries between Base and them.
-	Stretches []trust.SignedBase `json:"stretches,omitempty"`
 	// Bases, in anybody else's, says which vouched bases are true.
 	Bases Bases `json:"bases,omitzero"`
 	// Resumed is how many entries an earlier run had already checked, or else the size of Base.

@@ -81,7 +81,7 @@ func (c *Change) Describe() string {
 	return fmt.Sprintf("entry %d, %s: %s: %s", c.Index, c.Class, says, c.Fault.Meaning())
 }
 
-var basisTexts = map[Basis]string{
+var bases = map[Basis]string{
 	Fenced:     "by the witnesses' answers to the fence",
 	Ruled:      "by the trustees' cut, which gives up other branches",
 	Live:       "by the witnesses' word just now",
@@ -90,7 +90,7 @@ var basisTexts = map[Basis]string{
 
 // WriteText writes the findings for a person, briefly.
 func (f *Findings) WriteText(w io.Writer) {
-	fmt.Fprintf(w, "Head:        %d entries, root %s (%s)\n", f.Head.Size, f.Head.Root, basisTexts[f.Basis])
+	fmt.Fprintf(w, "Head:        %d entries, root %s (%s)\n", f.Head.Size, f.Head.Root, bases[f.Basis])
 	fmt.Fprintf(w, "Witnesses:   %d within the head, quorum %d; %d other checkpoints reported; %d cosigners silent\n",
 		len(f.Witnesses.Within), f.Witnesses.Quorum, len(f.Witnesses.Outside), len(f.Witnesses.Silent))
 	if f.AtRisk != nil {
@@ -236,4 +236,11 @@ func DescribeRisk(risk stitch.Span) string {
 		return fmt.Sprintf("whatever lies outside it is given up, though the witnesses' answers show nothing saved from entry %d on", risk.First)
 	}
 	return fmt.Sprintf("%s may have been saved, and may be lost", risk)
+}
+
+// DescribeBase says on whose word the entries before the Base were taken, and what that leaves out. There must be one.
+func (s *Summary) DescribeBase() string {
+	return fmt.Sprintf("The state and the verdicts of the first %d entries are taken on the word of %s, who vouched for them in epoch %d. "+
+		"Not examined before entry %[1]d: signatures, seals, dates, lapsed transfers, changes that swell answers, and which of the registrar's actions to review. "+
+		"`cadastre trustee check --from-start` takes nothing on others' word.", s.Base.Size, strings.Join(s.Base.Signers, ", "), s.Base.Epoch)
 }

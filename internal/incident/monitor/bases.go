@@ -39,8 +39,8 @@ type supplier struct {
 	needs   publishing.Needs
 	seen    map[trust.BaseID]bool
 	tried   map[trust.BaseID]attempt
-	// made has the bases that the replay gave, in each version.
-	made map[trust.BaseID]bool
+	// made has what the replay gave at each size.
+	made map[uint64]trust.BaseID
 
 	reminder reminder
 }
@@ -111,13 +111,12 @@ func (s *supplier) makeAndSend(ctx context.Context, r *audit.Result, needs publi
 	for _, id := range needs.Wanted {
 		sizes = append(sizes, id.Size)
 	}
-	s.made = map[trust.BaseID]bool{}
-	const withStretch = true
-	if err := r.MakeBases(ctx, bases.RecordsOf(s.auditor.Chain, nil), sizes, withStretch, s); err != nil {
+	s.made = map[uint64]trust.BaseID{}
+	if err := r.MakeBases(ctx, bases.RecordsOf(s.auditor.Chain, nil), sizes, s); err != nil {
 		return err
 	}
 	for _, id := range needs.Wanted {
-		if !s.made[id] {
+		if s.made[id.Size] != id {
 			s.log.Printf("WARNING: the log does not give the base %.16s that trustees vouched for at entry %d, so it is not sent: run `cadastre audit`", id.Digest, id.Size)
 		}
 	}
@@ -133,7 +132,6 @@ func (s *supplier) Keep(uint64) bases.Keep { return s.outbox.PutPiece }
 
 // Made implements audit.BaseTaker.
 func (s *supplier) Made(b *bases.Base) error {
-	plain := b.WithoutStretch()
-	s.made[b.ID()], s.made[plain.ID()] = true, true
-	return errors.Join(s.outbox.PutBase(b), s.outbox.PutBase(plain))
+	s.made[b.Tree.Size] = b.ID()
+	return s.outbox.PutBase(b)
 }

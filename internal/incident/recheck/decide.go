@@ -74,8 +74,6 @@ func Decide(ctx context.Context, a *audit.Auditor, record *trust.Record) (*Decis
 	}
 	if base := r.Findings.Base; base != nil && len(d.FalseRoots) > 0 && !baselist.StandsBy(record, base.BaseID) {
 		d.Faults.Warnings = append(d.Faults.Warnings, "the record leaves out the base from which this check started, so it may be that base which is false: check again with --from-start")
-	} else if len(r.Findings.Stretches) > 0 && len(d.FalseRoots) > 0 { // A record leaves out every base that it reaches, true or not.
-		d.Faults.Warnings = append(d.Faults.Warnings, "this check took some signatures on the word of a later base, so it may be that base which is false: check again with --from-start")
 	}
 	if r := ruling.RefuseVoidedCopies(record.Ruling, r.Replay); r != nil {
 		d.Faults.Wrong = append(d.Faults.Wrong, r.Reason)

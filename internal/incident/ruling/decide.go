@@ -117,7 +117,7 @@ func decisionOn(kept map[uint64]bool, isCovered func(index uint64) bool) func(ir
 // logAgain is the log for a second replay. The decision was made on the entries of the first, so each pass must have just those.
 func (h *Hearing) logAgain() replay.Log {
 	input, log := h.Input, h.Entries.Again()
-	input.Stored, input.NewReader, input.Fleet = log.Replayed(), log.NewWholeReader, h.Pool.For(log)
+	input.Stored, input.NewReader, input.Fleet = log.Stored(), log.NewWholeReader, h.Pool.For(log)
 	return input
 }
 

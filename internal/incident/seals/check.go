@@ -251,7 +251,7 @@ func (c *Check) stretchAt(index uint64) (stretch replay.Log, since uint64) {
 	stretch, since = c.epochsAt(index)
 	// The replay's own log may compare every copy of each chunk, which has been done.
 	log := c.Entries.Again()
-	stretch.Stored = log.Replayed()
+	stretch.Stored = log.Stored()
 	stretch.NewReader, stretch.Fleet = log.NewWholeReader, c.Pool.For(log)
 	return stretch, since
 }

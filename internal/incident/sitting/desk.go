@@ -38,8 +38,6 @@ type desk struct {
 	// held are the sizes whose pieces are kept.
 	held     []uint64
 	computed map[uint64]*trust.Vouch
-	// vouched are the bases that have a quorum already. alike are those that it has computed, in each version.
-	vouched, alike []trust.BaseID
 	// unstored is set once a piece could not be stored. The vouch is good without it.
 	unstored atomic.Bool
 }
@@ -52,8 +50,8 @@ func openDesk(a *audit.Auditor, opening *trust.Record) (*desk, error) {
 	}
 	for _, v := range earlier {
 		// A digest with a flipped bit names no description, so it is never signed.
-		if b, err := d.folder.Base(v.Base); err == nil && v.Digest() == d.chain.Vouch(opening, v.Base).Digest() {
-			d.computed[v.Base.Size], d.alike = d.chain.Vouch(opening, v.Base), append(d.alike, b.WithoutStretch().ID())
+		if _, err := d.folder.Base(v.Base); err == nil && v.Digest() == d.chain.Vouch(opening, v.Base).Digest() {
+			d.computed[v.Base.Size] = d.chain.Vouch(opening, v.Base)
 		}
 	}
 	return d, d.folder.RemoveTemps()
@@ -61,9 +59,9 @@ func openDesk(a *audit.Auditor, opening *trust.Record) (*desk, error) {
 
 // makeRoom notes the sizes whose pieces to keep, and deletes those of every other base.
 func (d *desk) makeRoom(known []*trust.Vouch, held []uint64) {
-	d.held, d.vouched = held, basekeep.Vouched(d.chain, known)
+	d.held = held
 	var kept []*bases.Base
-	ids := slices.Clone(d.vouched)
+	ids := basekeep.Vouched(d.chain, known)
 	for _, v := range d.computed {
 		ids = append(ids, v.Base)
 	}
@@ -105,10 +103,6 @@ func (d *desk) Keep(size uint64) bases.Keep {
 
 // Made implements audit.BaseTaker.
 func (d *desk) Made(b *bases.Base) error {
-	plain := b.WithoutStretch()
-	if d.alike = append(d.alike, b.ID(), plain.ID()); slices.Contains(d.vouched, plain.ID()) { // One base is enough for one size.
-		b = plain
-	}
 	d.computed[b.Tree.Size] = d.chain.Vouch(d.opening, b.ID())
 	d.log.Printf("computed the base at entry %d: %.16s", b.Tree.Size, b.ID().Digest)
 	if err := d.folder.PutBase(b); err != nil {

@@ -65,12 +65,11 @@ func (d Dispute) String() string {
 	return fmt.Sprintf("%s signed the base %.16s at entry %d, where this machine computed %.16s", strings.Join(d.Signers, " and "), d.Digest, d.Size, d.Computed)
 }
 
-// Disputes returns those among known.
-func (s *Sitting) Disputes(chain *trust.Chain, known []*trust.Vouch) (found []Dispute) {
-	mine := s.Vouches
+// Disputes returns those among known, given the vouches that this machine computed.
+func Disputes(chain *trust.Chain, mine, known []*trust.Vouch) (found []Dispute) {
 	for _, theirs := range Known(chain, known) {
 		i := slices.IndexFunc(mine, func(v *trust.Vouch) bool { return v.Base.Size == theirs.Size })
-		if i >= 0 && mine[i].Base != theirs.BaseID && !slices.Contains(s.alike, theirs.BaseID) {
+		if i >= 0 && mine[i].Base != theirs.BaseID {
 			found = append(found, Dispute{theirs.SignedBase, mine[i].Base.Digest})
 		}
 	}

@@ -25,8 +25,6 @@ type Sitting struct {
 	Audit *audit.Result
 	// Vouches are unsigned, and in order of size. This machine computed the base of each.
 	Vouches []*trust.Vouch
-	// alike are the same bases in other versions.
-	alike []trust.BaseID
 }
 
 // Sit replays the log to its newest saved checkpoint, from the best vouched base. known are the good vouches so far.
@@ -51,7 +49,7 @@ func Sit(ctx context.Context, a *audit.Auditor, known []*trust.Vouch) (*Sitting,
 		return nil, err
 	}
 	vouches, err := d.finish(sizes)
-	return &Sitting{Audit: r, Vouches: vouches, alike: d.alike}, err
+	return &Sitting{Audit: r, Vouches: vouches}, err
 }
 
 // savedHead settles on the newest fully cosigned checkpoint.
@@ -100,8 +98,7 @@ func AtRecovery(ctx context.Context, a *audit.Auditor, r *audit.Result, record *
 	}
 	d.held = []uint64{size}
 	if !d.isDone(size) {
-		const withStretch = false // which could take a download, on the link that the opening needs
-		err = r.MakeBases(ctx, bases.RecordsOf(a.Chain, record), d.held, withStretch, d)
+		err = r.MakeBases(ctx, bases.RecordsOf(a.Chain, record), d.held, d)
 	}
 	vouches, unsaved := d.finish(d.held)
 	if err = cmp.Or(err, unsaved); err != nil {

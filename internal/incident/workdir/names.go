@@ -71,9 +71,6 @@ const ComparedBasesFile = "compared-bases.json"
 // FromBaseDir has, in a folder named by the base's digest, the progress of a trustee's replay that began at a base.
 const FromBaseDir = "from-base"
 
-// StretchesFile, in a folder of FromBaseDir, lists the later bases on whose word the progress there has left signatures unchecked.
-const StretchesFile = "stretches.json"
-
 // AskedFile says when the sources were last asked whether they hold all of CopyDir, and which chunks they did not.
 const AskedFile = "copy.asked"
 

@@ -8,15 +8,13 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/node/mirror/basekeep"
 	"meridian.example/cadastre/internal/node/witness/cosign"
-	"meridian.example/cadastre/internal/store/archive"
-	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/trust"
 )
 
 func (m *Mirror) openBases() {
 	m.bases = basekeep.Open(basestore.Folder(filepath.Join(m.config.Dir, basesDir)), basekeep.Mirror{
-		Chain: m.store.Chain, LogSize: m.archive.Log.Size, Segments: segment.NewDir(archive.LogDir(m.archive.Dir)), Log: m.config.Logger,
+		Chain: m.store.Chain, LogSize: m.archive.Log.Size, Log: m.config.Logger,
 		Free: func() (uint64, error) { return durable.Free(m.config.Dir) },
 		Peers: func() (peers []basestore.Remote) {
 			for _, url := range slices.Concat(m.otherMirrors()) {

@@ -24,7 +24,7 @@
 //     give them to a recovery that lacks entries.
 //   - `history/`: An index, with which it answers histories for new replicas. It stops growing while under 1 GiB
 //     is free. It may be deleted at any time, and must be after an intrusion on the mirror.
-//   - `bases/`: The trustees' vouches and bases, and the bare chunks that those list. It may be deleted at any time.
+//   - `bases/`: The trustees' vouches and bases. It may be deleted at any time.
 //   - `erasures/`: Statements on erasures. `*.alleged` only withhold.
 //   - `operators`: As at a replica.
 //   - `fetching`: Exists until all the segments that a seed lacked have arrived.

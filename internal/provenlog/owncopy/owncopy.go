@@ -8,7 +8,6 @@ package owncopy
 
 import (
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -32,9 +31,6 @@ type Copy struct {
 	create   func() error
 	// slack is what LeaveFree was told, or nil.
 	slack atomic.Pointer[uint64]
-	// bare is as in Bare. owner is set only in that one, and is the copy that it belongs to.
-	bare  func() *Copy
-	owner *Copy
 
 	mu sync.Mutex
 	// held has the hash that the segments claim for each whole chunk, and whole is where the last of those ends.
@@ -50,11 +46,6 @@ func Open(dir string) *Copy {
 	c := &Copy{Limit: limitFromEnvironment(), dir: dir, segments: segment.NewDir(log), held: map[uint64]merkle.Hash{}}
 	c.Free = func() uint64 { return freeAround(dir) }
 	c.create = sync.OnceValue(func() error { return archive.Create(dir) })
-	c.bare = sync.OnceValue(func() *Copy {
-		bare := Open(filepath.Clean(dir) + bareSuffix)
-		bare.owner = c
-		return bare
-	})
 	c.skeleton, _ = logstore.OpenCopy(log) // What cannot be read is fetched again.
 	files, _ := os.ReadDir(log)
 	for _, f := range files {
@@ -71,12 +62,6 @@ func Open(dir string) *Copy {
 	}
 	return c
 }
-
-// bareSuffix turns a copy's directory into that of its bare chunks.
-const bareSuffix = ".bare"
-
-// Bare returns a second copy, for chunks without their signatures. The two share their room.
-func (c *Copy) Bare() *Copy { return c.bare() }
 
 func (c *Copy) noteHeld(chunk uint64, root merkle.Hash) {
 	c.mu.Lock()

@@ -28,9 +28,6 @@ func (c *Copy) LeaveFree(bytes uint64) { c.slack.Store(&bytes) }
 
 // Room returns the bytes that the copy of a log with so many entries may still take.
 func (c *Copy) Room(logSize uint64) uint64 {
-	if c.owner != nil {
-		return c.owner.Room(logSize)
-	}
 	free, slack := c.Free(), slackPerEntry*logSize
 	if known := c.slack.Load(); known != nil {
 		slack = *known
@@ -45,8 +42,7 @@ func (c *Copy) Room(logSize uint64) uint64 {
 // taken returns the size of the copy's files.
 func (c *Copy) taken() (bytes uint64) {
 	files, _ := os.ReadDir(archive.LogDir(c.dir))
-	bare, _ := os.ReadDir(archive.LogDir(filepath.Clean(c.dir) + bareSuffix))
-	for _, f := range append(files, bare...) {
+	for _, f := range files {
 		if info, err := f.Info(); err == nil {
 			bytes += uint64(info.Size())
 		}

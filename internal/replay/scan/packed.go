@@ -29,7 +29,7 @@ var errCrowded = errors.New("the chunk has too many signatures for one batch")
 // so it leaves the signatures queued. If not, none is queued and the chunk is worthless.
 // It calls grown after each run of entries.
 func (k *packed) scan(s *sorter, p *segment.Packed, want entry.Hash, grown func() error) bool {
-	if s.isBare = p.IsBare; s.isFresh(0) { // hints count signatures from the start of the chunk
+	if s.isFresh(0) { // hints count signatures from the start of the chunk
 		s.verifier.UseHints(p.Hints)
 	}
 	s.useWords(p.Words)
@@ -39,8 +39,7 @@ func (k *packed) scan(s *sorter, p *segment.Packed, want entry.Hash, grown func(
 		}
 		return grown()
 	})
-	// The verdict on junk names all its bytes.
-	if err != nil || entry.Hash(got) != want || s.isBare && s.hasJunk {
+	if err != nil || entry.Hash(got) != want {
 		s.verifier.Discard()
 		s.queued = s.queued[:0]
 		return false

@@ -19,8 +19,6 @@ type sorter struct {
 	chunk   *stage.Chunk
 	// mayVoid says that a ruling could name a change of the chunk.
 	mayVoid bool
-	// isBare is as in segment.Packed. hasJunk is set by an entry that has the type of a change, and is none.
-	isBare, hasJunk bool
 	// names is as in Scanner, and holders is memory for that.
 	names   bool
 	holders []entry.HolderID
@@ -53,13 +51,11 @@ func (s *sorter) begin(of *Scanner, c *stage.Chunk) {
 	s.sizes.reserve(c)
 	c.Bad = append(c.Bad, checked.Within(c.First, c.End)...)
 	s.plan, s.checked, s.chunk, s.mayVoid = plan, checked, c, plan.MayVoid(c.End-1)
-	s.names, s.isBare, s.hasJunk = of.Names, false, false
+	s.names = of.Names
 }
 
 // isFresh reports whether the signatures at a place have yet to be checked.
-func (s *sorter) isFresh(place uint16) bool {
-	return !s.isBare && s.chunk.Index(place) >= s.checked.Size
-}
+func (s *sorter) isFresh(place uint16) bool { return s.chunk.Index(place) >= s.checked.Size }
 
 // parse makes b the change in hand, and returns its body. If b is no well-formed
 // change, it adds the entry and returns nil.
@@ -69,7 +65,6 @@ func (s *sorter) parse(place uint16, b []byte) (body []byte) {
 			return body
 		}
 	}
-	s.hasJunk = s.hasJunk || entry.TypeOf(b) == entry.TypeChange
 	_, _, part := entry.ParseEpochPart(b)
 	root, seal := entry.ParseSeal(b)
 	if seal && s.plan.Seals && s.plan.Shards > 0 {

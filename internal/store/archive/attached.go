@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -250,11 +249,6 @@ func (c *Copy) AttachedQuarantine(root entry.Hash, scratch string) (list *verdic
 		return nil, nil
 	}
 	return list, nil
-}
-
-// StoredAt is Stored for other segments that a node serves below a URL.
-func (c *Copy) StoredAt(url string) *stored.Source {
-	return stored.Node(url, cmp.Or(c.client, defaultClient))
 }
 
 // Stored returns the copy's stored chunks.

@@ -183,9 +183,6 @@ func Unpack(p bases.Piece, packed []byte) ([]byte, error) {
 	return plain, nil
 }
 
-// BareDir is where a mirror keeps segments of bare chunks. It makes them itself, so they need not be copied.
-func (f Folder) BareDir() string { return filepath.Join(string(f), "bare") }
-
 // PiecePath returns the file that has a piece, compressed.
 func (f Folder) PiecePath(hash trust.Hash) string { return f.path(piecesDir, hash.String()) }
 

@@ -21,8 +21,6 @@ const (
 	Path        = "/bases/"
 	VouchesPath = Path + "vouches"
 	PiecesPath  = Path + "pieces/"
-	// BarePath is followed by stored.Path, and serves segments of bare chunks.
-	BarePath = Path + "bare"
 	// LackingPath is answered with one byte for each piece of a base, in the description's order.
 	LackingPath = Path + "lacking/"
 )

@@ -1,7 +1,6 @@
 package saved
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -41,15 +40,6 @@ func ClaimFolder(dir string, base *trust.SignedBase) (folder string, err error) 
 		}
 	}
 	return folder, errors.Join(err, durable.MkdirAll(folder, 0o755))
-}
-
-// Discard deletes one of the Folders. It is renamed first, so that no crash, and no save under way, leaves part of it in use.
-func Discard(folder string) error {
-	aside := filepath.Join(filepath.Dir(folder), "discarded")
-	if folder == aside {
-		return os.RemoveAll(aside)
-	}
-	return cmp.Or(os.RemoveAll(aside), durable.Rename(folder, aside), os.RemoveAll(aside))
 }
 
 // BytesOnBases is the disk that the progress on bases takes.

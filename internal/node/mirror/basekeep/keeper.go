@@ -1,7 +1,6 @@
 // Package basekeep is a mirror's part in bases. It keeps the trustees' vouches (vouches.go), and the
 // descriptions and pieces of vouched bases, fewer as they age (thinning.go). Anyone may send
 // those (routes.go), since each is checked, and mirrors copy them from each other (peers.go).
-// It also makes the bare chunks that those bases list (bare.go).
 //
 // It shares no lock, turn or memory with a round, and never takes the last of the disk.
 package basekeep
@@ -23,7 +22,6 @@ import (
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/witness/gate"
-	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/trust"
 )
@@ -39,9 +37,7 @@ const (
 type Mirror struct {
 	Chain   func() *trust.Chain
 	LogSize func() uint64
-	// Segments are those of the log.
-	Segments *segment.Dir
-	Peers    func() []basestore.Remote
+	Peers   func() []basestore.Remote
 	// OldUpTo is the function of that name, with the mirror's client.
 	OldUpTo func(ctx context.Context, chain *trust.Chain, sizes []uint64) uint64
 	// Free returns the bytes that the disk can still take.
@@ -260,6 +256,5 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.check(ctx)
 		}
 	})
-	wg.Go(func() { k.followStretches(ctx) })
 	k.followPeers(ctx)
 }

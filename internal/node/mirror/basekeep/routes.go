@@ -9,7 +9,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/witness"
 	"meridian.example/cadastre/internal/node/witness/gate"
-	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/trust"
 )
@@ -29,7 +28,6 @@ func (k *Keeper) Handler() http.Handler {
 	t.Add("GET "+basestore.LackingPath+"{hash}", witness.Computes, witness.Handler(s.lacking))
 	t.Add("GET "+basestore.PiecesPath+"{hash}", witness.Slight, http.HandlerFunc(s.piece))
 	t.Add("PUT "+basestore.PiecesPath+"{hash}", witness.TakesTurns, s.loggingFaults(s.putPiece))
-	t.Add("GET "+basestore.BarePath+stored.Path, witness.Slight, http.StripPrefix(basestore.BarePath, stored.Handler(k.folder.BareDir())))
 	return witness.NewPort(uploadRoom, t)
 }
 

@@ -17,8 +17,6 @@ type blockEncoder struct {
 	change  entry.Change
 	form    []byte
 	scratch []byte
-	// isBare says that the signatures are zeros, so that even their column compresses.
-	isBare bool
 
 	// For the current block.
 	model
@@ -67,9 +65,6 @@ func (e *blockEncoder) encode(dst []byte, entries [][]byte) []byte {
 		unpacked := 0
 		for i, column := range e.columns {
 			with := compressorsFor(i, len(column))
-			if i == colRandom && e.isBare {
-				with = quick
-			}
 			if !compress {
 				with = nil
 			}

@@ -23,8 +23,6 @@ type Packed struct {
 	Hints []byte
 	// HintsFailed is for whoever used the hints to set, so that the next come from elsewhere.
 	HintsFailed bool
-	// IsBare says that its signatures are zeros, and that the hash which proves it vouches for the true ones (bare.go).
-	IsBare bool
 }
 
 // Pack reads a chunk into p, reusing its memory, if the chunk claims this root.

@@ -49,11 +49,6 @@ type Walker struct {
 // are only what the bytes claim: the caller must forget them unless that hash is true.
 // It fails if an entry is absent, if the chunk is unusually large, or if visit fails.
 func (w *Walker) Walk(p *Packed, visit func(*Run) error) (merkle.Hash, error) {
-	return w.walk(p, func(*Run) {}, visit)
-}
-
-// walk is Walk, and lets alter change each run before it is hashed.
-func (w *Walker) walk(p *Packed, alter func(*Run), visit func(*Run) error) (merkle.Hash, error) {
 	d, run, total := &w.decoder, &w.run, 0
 	for i := range blockCount {
 		stored, err := blockAt(p.Blocks, i)
@@ -76,7 +71,6 @@ func (w *Walker) walk(p *Packed, alter func(*Run), visit func(*Run) error) (merk
 			if d.lacksWord {
 				return merkle.Hash{}, errWord
 			}
-			alter(run)
 			w.hasher.Sum(w.leaves[first:], merkle.LeafPrefix, run.Data, run.Entries[:])
 			if err := visit(run); err != nil {
 				return merkle.Hash{}, err
