@@ -99,6 +99,13 @@ func (s *scene) feed(file string) (f atom.Feed) {
 	if err := xml.Unmarshal(body, &f); err != nil || !strings.HasPrefix(resp.Header.Get("Content-Type"), "application/atom+xml") {
 		s.t.Fatalf("%v: %s", err, body)
 	}
+	for _, e := range f.Entry {
+		for _, date := range []atom.TimeStr{e.Published, e.Updated} {
+			if _, err := time.Parse(time.RFC3339, string(date)); err != nil { // RFC 4287, section 3.3
+				s.t.Fatalf("the entry %q has a date that a reader may refuse: %v", e.Title, err)
+			}
+		}
+	}
 	return f
 }
 

@@ -92,8 +92,9 @@ func (p *page) id(key string) string {
 }
 
 func (p *page) entry(e event) *atom.Entry {
+	at := atom.Time(e.at.UTC()) // The package writes <published> even if it is empty, which is no valid Atom.
 	return &atom.Entry{
-		ID: p.id(e.key), Updated: atom.Time(e.at.UTC()), Title: printable.Text(chronicle.Shorten(e.title, longestTitle)),
+		ID: p.id(e.key), Published: at, Updated: at, Title: printable.Text(chronicle.Shorten(e.title, longestTitle)),
 		Content: &atom.Text{Type: "html", Body: e.html()},
 	}
 }
