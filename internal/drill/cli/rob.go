@@ -166,8 +166,12 @@ func replaceCommand() *cobra.Command {
 			if err := awaitReplicas(cmd.Context(), c); err != nil {
 				return err
 			}
+			operator, err := operatorFlags(c)
+			if err != nil {
+				return err
+			}
 			return output(cmd, c, func(w io.Writer) {
-				fmt.Fprintf(w, "Serving: %d fresh replicas. The old ones' directories are kept.\n", len(c.Replicas))
+				fmt.Fprintf(w, "Serving: %d fresh replicas. The old ones' directories are kept.\n%s\n", len(c.Replicas), operator)
 			})
 		},
 	}

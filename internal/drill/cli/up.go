@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/sig"
 )
 
 func init() {
@@ -33,6 +34,10 @@ func upCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			operator, err := operatorFlags(c)
+			if err != nil {
+				return err
+			}
 			pageErr := c.ServePage(cmd.Context()) // The registry is of use without it.
 			return output(cmd, c, func(w io.Writer) {
 				fmt.Fprintf(w, "Serving: %d replicas, %d witnesses with a quorum of %d, and %d mirrors.\n",
@@ -47,7 +52,7 @@ func upCommand() *cobra.Command {
 				} else {
 					fmt.Fprintf(w, "Page:  %s\n", c.Page.URL)
 				}
-				fmt.Fprintf(w, "Try:   cadastre status --trust %s\nStop:  cadastre-drill down --dir %s\n", c.Trust, c.Dir)
+				fmt.Fprintf(w, "Try:   cadastre status --trust %s\n%s\nStop:  cadastre-drill down --dir %s\n", c.Trust, operator, c.Dir)
 			})
 		},
 	}
@@ -89,4 +94,14 @@ func downCommand() *cobra.Command {
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "the cluster's `directory`")
 	command.Require(cmd, "dir")
 	return cmd
+}
+
+// operatorFlags gives what `cadastre operator` needs, since no file has a replica's public key.
+func operatorFlags(c *cluster.Cluster) (string, error) {
+	first := c.Replicas[0]
+	key, err := sig.ReadKeyFile(first.Key)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("Give `cadastre operator`: --key %s --peer %s@%s", c.Keys.Operator, key.Public(), first.Peer), nil
 }
