@@ -105,9 +105,11 @@ func (f *explainFlags) writeWhomToAsk(w io.Writer, found *leads.Leads) {
 		return
 	}
 	list := "Add --questions FILE to get the whole list."
+	next := []string{"rule", "--dir", f.dir, "--ruling", cmp.Or(f.ruling, "ruling.json")}
 	if f.questions != "" {
 		list = output.Printable(f.questions) + " has what to ask each."
+		next = append(next, "--questions", f.questions) // or the file would go stale
 	}
 	fmt.Fprintf(w, "Next, ask %s to look with cadastre watch, and to answer with cadastre dispute. %s\nPut the answers in a directory, and run:\n  %s ANSWERS\n",
-		explain.Plural(len(found.Ask), "holder"), list, output.CommandLine("rule", "--dir", f.dir, "--ruling", cmp.Or(f.ruling, "ruling.json")))
+		explain.Plural(len(found.Ask), "holder"), list, output.CommandLine(next...))
 }

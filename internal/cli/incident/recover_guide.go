@@ -36,6 +36,8 @@ type guide struct {
 	Steps []step        `json:"next"`
 
 	waits bool
+	// byFile is the first fileSteps in brief. People read it in their place while the mailbox works.
+	byFile string
 }
 
 // A step is something that somebody must do.
@@ -51,10 +53,12 @@ func (g *guide) add(who, what string, commands ...string) {
 
 func (g *guide) write(w io.Writer) {
 	fmt.Fprintf(w, "\n%s\n", g.Done)
+	steps := g.Steps
 	if g.Board != nil {
-		fmt.Fprintf(w, "Steps 1 to %d are only for a trustee who cannot use the mailbox.\n", fileSteps)
+		steps = steps[fileSteps:]
+		fmt.Fprintln(w, g.byFile)
 	}
-	for i, s := range g.Steps {
+	for i, s := range steps {
 		fmt.Fprintf(w, "\n%d. %s: %s\n", i+1, s.Who, s.What)
 		for _, command := range s.Commands {
 			fmt.Fprintf(w, "\n     %s\n", command)
@@ -120,6 +124,8 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 		send += " Each check needs the receipts too, from its start: they may hold entries that no copy has."
 	}
 	g.add("You", send)
+	g.byFile = fmt.Sprintf("Only for those who cannot use the mailbox: %s Put what comes back in %s. Without `attend`, they run:\n     %s",
+		send, inbox, output.CommandLine(words...))
 	if words[1] == "sign" && !f.fenceAnyway && posted == nil {
 		ready := []string{"trustee", "check", recovery.RecordFile, "--wait", "--trust", "trust", "--dir", "mine", "--key", "mine.key"}
 		ready = append(ready, f.receiptFlags()...)
@@ -209,7 +215,7 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order client.Bundle) (*gu
 	if !o.Verified.Listed {
 		publish += " with " + publish + certificate.VerdictsSuffix
 	}
-	g.add("You", fmt.Sprintf("publish %s, and %s as the trust file for newcomers.", publish, trustFile))
+	g.add("You", fmt.Sprintf("publish %s, and %s as the trust file for newcomers. Use it yourself from now on.", publish, trustFile))
 	g.add("You", "write the notices, and send each holder its own. The report's first page tells victims from those who gained.",
 		output.CommandLine("notices", "--dir", f.dir, "--out", filepath.Join(f.dir, fmt.Sprint("notices-", record.Epoch))))
 	g.add("You", "start the monitor again.", output.CommandLine("audit", "--follow", "--trust", trustFile, "--dir", f.dir))

@@ -28,14 +28,22 @@ func (d keyDir) key(name string) (string, sig.PublicKey, error) {
 	key, err := keyfile.ReadPublic(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = durable.MkdirAll(string(d), 0o700); err == nil {
-			signsUnattended := name == "log" || strings.HasPrefix(name, "replica-")
-			key, err = keyfile.New(path, signsUnattended)
+			key, err = makeKey(path, name == "log" || strings.HasPrefix(name, "replica-"))
 		}
 	}
 	if err != nil {
 		return path, sig.PublicKey{}, fmt.Errorf("--new-keys: %w", err)
 	}
 	return path, key, nil
+}
+
+// makeKey asks for a passphrase, and warns of none, only if a person will be there to type it.
+func makeKey(path string, signsUnattended bool) (sig.PublicKey, error) {
+	if !signsUnattended {
+		return keyfile.New(path, false)
+	}
+	key := sig.GenerateKey()
+	return key.Public(), sig.WriteKeyFile(path, key)
 }
 
 // notedKey is key, but the public half stays beside it, so that no other is made once it
@@ -75,6 +83,9 @@ func (f *recoverFlags) makeLogKey() (string, error) {
 
 // makeKeys stands in for --log-key and --pool-key, where they are not given.
 func (f *recoverFlags) makeKeys(ctx context.Context, setup audit.Setup) (err error) {
+	if made, _ := os.ReadDir(f.keyDir); len(made) == 0 {
+		setup.Log.Printf("Making the next epoch's keys in %s. The log's and replicas' have no passphrase, so guard that directory. Any passphrase that you give another goes to its keeper.", f.keyDir)
+	}
 	if f.logKey == "" {
 		if f.logKey, err = f.makeLogKey(); err != nil {
 			return err

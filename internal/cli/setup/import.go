@@ -89,7 +89,7 @@ func runImport(cmd *cobra.Command, files []string, options importer.Options, out
 				fmt.Fprint(w, report)
 			}
 			if written != "" {
-				fmt.Fprintf(w, "Wrote %s. Found the registry with: cadastre init --import %s\n", written, written)
+				fmt.Fprintf(w, "Wrote %s. Found the registry with: cadastre init ROSTER --dir out --import %s\n", written, written)
 			}
 		}))
 	}

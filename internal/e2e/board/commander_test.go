@@ -18,7 +18,9 @@ func TestACommanderIsToldOfAThiefInItsSlotAndHasAWayOut(t *testing.T) {
 	}
 	s.Expect(s.party(s.Keys.Registrars[0]).run(1, "incident", "status", "--trust", "trust", "--key", "mine.key"), "do not take this key")
 
-	s.Expect(commander.run(3, recoverArgs()...), "It is in the mailbox")
+	s.Expect(commander.run(3, recoverArgs()...), "It is in the mailbox",
+		`cannot use the mailbox: send audit/fence`, "cadastre trustee sign fence", "!1. You", // the way by hand is no step to take
+		"Making the next epoch's keys", `!log.key" has no passphrase`)
 	waiting := commander.start(recoverArgs("--wait")...)
 	words := waiting.words()
 	if got := commander.status(); got.Stage != board.Proposed || got.Words != words {

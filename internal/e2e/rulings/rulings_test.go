@@ -52,7 +52,8 @@ func TestOneMembersDisputeLeadsToTheOtherVictimAndToARuling(t *testing.T) {
 
 	bobs := filepath.Join(answers, bob.id.Short())
 	says(0, dispute(bob, "BOB", "--mine", bob.sale))
-	says(0, explain("leads:", "--disputes", answers), "STILL STANDING", "1 held back")
+	questions := filepath.Join(s.TempDir(), "questions.txt")
+	says(0, explain("leads:", "--disputes", answers, "--questions", questions), "STILL STANDING", "1 held back", "--questions "+questions+" ANSWERS")
 	says(0, explain("leads:", "--disputes", answers, "--accept", bobs), "No unconfirmed transfer to a suspect stands")
 	s.Check(os.Remove(bobs))
 

@@ -301,7 +301,7 @@ func (im *Impact) WriteText(w io.Writer, most int) {
 	} {
 		if len(group.holders) > 0 {
 			fmt.Fprintf(w, "%s (%s):\n", group.heading, Commas(len(group.holders)))
-			list(Printer{W: w, Most: most, Rest: "`cadastre explain holder: --all` lists them"}, group.holders, func(t *Touched) { fmt.Fprintf(w, "  %s: %s\n", t.Label(), t.Outcome()) })
+			list(Printer{W: w, Most: most, Rest: "`cadastre explain --dir DIR holder: --all` lists them"}, group.holders, func(t *Touched) { fmt.Fprintf(w, "  %s: %s\n", t.Label(), t.Outcome()) })
 		}
 	}
 }
