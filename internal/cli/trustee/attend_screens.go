@@ -51,6 +51,9 @@ func (s *session) fenceScreen(o *attendance.Offer) (string, *attendance.Shown) {
 	case s.isReady(o):
 		shown.Effect = attendance.EffectOf(s.readiness.Findings, explain.NewCase(s.readiness.Findings).Impact(), mostShown)
 		fmt.Fprintf(&w, "\nBy this machine's own replay of %s entries, to which later ones can add:\n%s\n", explain.Commas(int(s.readiness.Findings.Head.Size)), s.readiness.Effect)
+		if o.Proposal != nil && len(o.Proposal.Members) > 0 {
+			fmt.Fprintln(&w, "That is before the members named above get their new keys.")
+		}
 	default:
 		fmt.Fprintf(&w, "\nNOT YET KNOWN: who loses and gains, since this machine has not finished its replay. You will see that before you sign the record.\n%s", describeDraft(shown.Ruling))
 	}

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
@@ -66,6 +67,17 @@ func TestOnlyTheRightKeysAreAdmitted(t *testing.T) {
 		expect("mirror "+path, "log", func(k *sig.PrivateKey) bool {
 			status, _ := s.SignedRequest(mirror.URL, k, "POST", path, []byte("x"))
 			return status != 401 && status != 403
+		})
+	}
+	for role, allowed := range map[mailbox.Role]string{mailbox.Commander: "trustee operator", mailbox.Trustee: "trustee"} {
+		expect("mailbox, as "+string(role), allowed, func(k *sig.PrivateKey) bool {
+			box, err := mailbox.Open(s.Founding, role, k)
+			if err != nil {
+				return false
+			}
+			defer box.Close()
+			_, unread := box.Read(t.Context())
+			return box.Post(t.Context(), nil) == nil || unread == nil
 		})
 	}
 	e := s.Founding.Current()
