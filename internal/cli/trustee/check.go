@@ -324,7 +324,7 @@ func newRecordCheck(review *ceremony.Review, d *recheck.Decision, note string) *
 		KeyChanges:     review.Changes,
 		StateRoot:      d.StateRoot,
 		QuarantineRoot: f.QuarantineRoot,
-		Effect:         explain.NewCase(f).Impact(),
+		Effect:         impactOf(d, record),
 	}
 	var text strings.Builder
 	writeAccount(&text, d, record, check.Effect)

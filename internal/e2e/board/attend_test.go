@@ -271,6 +271,8 @@ func TestARecordThatGivesUpTheEntriesThatWereShownHasNotChanged(t *testing.T) {
 		r.signs(fenceQuestion, words)
 	}
 	s.Expect(all[0].asks(recordQuestion, recovering.words()), "Nothing has changed", "GIVES UP entries")
+	checked := s.trustee(3).run(0, append([]string{"trustee", "check", commander.path("audit/record"), "--trust", "trust", "--receipt", commander.path("receipt"), "--revive-untried", "--json"}, disks...)...)
+	s.Expect(checked, `"gives_up": ?true`)
 }
 
 func TestTheFirstScreenShowsAForgeryInARoundWhoseNoteNoMirrorWasSent(t *testing.T) {
