@@ -51,6 +51,9 @@ func benchIncidentCommand() *cobra.Command {
 			} else if given := cmd.Flags().Changed; slices.ContainsFunc(boardFlags, given) {
 				return fmt.Errorf("--%s belong to the board's incident: add --board", strings.Join(boardFlags, ", --"))
 			}
+			if c := f.Crowd; c.Members < 0 || c.Members > 50_000 || c.Updates < 1 || c.Updates > 10_000 {
+				return errors.New("--members takes up to 50000, and --members-updates 1 to 10000")
+			}
 			if err := f.parseMeans(); err != nil {
 				return err
 			}
@@ -75,6 +78,9 @@ func benchIncidentCommand() *cobra.Command {
 	flags.IntVar(&f.Replicas, "replicas", 1, "how many new replicas start; each goes on to copy the log")
 	flags.DurationVar(&f.WatchLimit, "watch-limit", 3*time.Minute, "stop the member's watch after this long; 0 for never")
 	flags.StringVar(&f.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's, with --by-files")
+	flags.IntVar(&f.Crowd.Members, "members", 0, "afterwards, have this many members list all that ever concerned them, all at once")
+	flags.DurationVar(&f.Crowd.Limit, "members-limit", 8*time.Minute, "stop those members after this long; 0 for never")
+	flags.IntVar(&f.Crowd.Updates, "members-updates", 200, "how many updates are sent each second meanwhile")
 	flags.StringVar(&f.operatorMachine, "operator-machine", "8:32", "the operator's `CORES:GIB[:DISK]`, where DISK, such as 2GB, bounds its copy of the log")
 	flags.StringVar(&f.trusteeMachine, "trustee-machine", "4:12", "each trustee's `CORES:GIB[:DISK]`")
 	flags.StringVar(&f.memberMachine, "member-machine", "2:1", "the member's `CORES:GIB`")
@@ -138,6 +144,9 @@ func describeIncident(w io.Writer, r *rehearsal.IncidentResult) {
 	if r.BoardResult != nil {
 		describeBoard(w, r.BoardResult)
 	}
+	if r.Crowd != nil {
+		describeCrowd(w, r.Crowd)
+	}
 	fmt.Fprintln(w, "\nWhere the time went, in seconds:")
 	timesheet.Print(w, r.Timesheet)
 	fmt.Fprintln(w)
@@ -185,4 +194,19 @@ func describeBoard(w io.Writer, r *rehearsal.BoardResult) {
 		fmt.Fprintf(w, "  The first failure: %.300s\n", u.FirstFailure)
 	}
 	fmt.Fprintf(w, "A mirror falsified %d replies, and died after %.1f s. The slowest trustee's check was killed after %.1f s.\n", r.FalseReplies, r.MirrorDied, r.CheckKilled)
+}
+
+func describeCrowd(w io.Writer, r *rehearsal.CrowdResult) {
+	fmt.Fprintf(w, "%d members listed %d changes from %.0f MB in %.1f s, half of them in %.1f s. %d did not finish.\n",
+		r.Members, r.Changes, float64(r.Pulled)/1e6, r.Seconds, r.Median, r.Unfinished)
+	describe := func(which string, l rehearsal.Lister) {
+		fmt.Fprintf(w, "  The %s: %d changes, %.1f MB, %.1f s\n", which, l.Changes, float64(l.Pulled)/1e6, l.Seconds)
+	}
+	describe("typical one", r.Typical)
+	describe("busiest", r.Busiest)
+	describe("dearest for its changes", r.Dearest)
+	fmt.Fprintf(w, "  CPU: %.0f s of theirs, %.0f of the replicas' and %.0f of the mirrors'. One took at most %d MiB.\n",
+		r.CPUSeconds["members"], r.CPUSeconds["replicas"], r.CPUSeconds["mirrors"], r.PeakMemory>>20)
+	u := r.Updates
+	fmt.Fprintf(w, "  Meanwhile %d updates were saved and %d failed: typically in %.0f ms, and the slowest 1%% in over %.0f.\n", u.Saved, u.Failed, u.P50, u.P99)
 }

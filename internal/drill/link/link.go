@@ -67,6 +67,9 @@ const (
 
 // A Link is safe for concurrent use.
 type Link struct {
+	// From, if set before any Relay, is the loopback address that servers see as the machine's.
+	From net.IP
+
 	shape    Shape
 	down, up lane
 
@@ -138,13 +141,17 @@ func (l *Link) Relay(to string) (string, error) {
 		return "", err
 	}
 	context.AfterFunc(l.ctx, func() { _ = listener.Close() })
+	var dialer net.Dialer
+	if l.From != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: l.From}
+	}
 	l.relaying.Go(func() {
 		for {
 			near, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			l.connect(near, func() (net.Conn, error) { return new(net.Dialer).DialContext(l.ctx, "tcp", to) })
+			l.connect(near, func() (net.Conn, error) { return dialer.DialContext(l.ctx, "tcp", to) })
 		}
 	})
 	return listener.Addr().String(), nil

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"fmt"
 	"os/exec"
 	"runtime"
@@ -14,6 +15,8 @@ type Share struct {
 	Memory uint64
 	// Meter, if set, counts what the share's programs use.
 	Meter *Meter
+	// Glance is how often a program's memory is read, if not every 10 ms.
+	Glance time.Duration
 }
 
 // Divide gives each count that many of this process's cores. If there are too few, some are given twice, and shared is true.
@@ -63,7 +66,7 @@ func (s Share) Run(cmd *exec.Cmd) (peak uint64, err error) {
 		defer func() { s.Meter.settle(cmd.Process.Pid, cmd.ProcessState) }()
 	}
 	// The peak that a child leaves behind is never below its parent's, so it is read while the child lives.
-	for tick := time.Tick(10 * time.Millisecond); ; {
+	for tick := time.Tick(cmp.Or(s.Glance, 10*time.Millisecond)); ; {
 		peak = max(peak, PeakSoFar(cmd.Process.Pid))
 		select {
 		case err := <-ended:

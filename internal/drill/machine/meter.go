@@ -56,7 +56,7 @@ func (m *Meter) Read() Use {
 	defer m.mu.Unlock()
 	total := m.ended
 	for pid, last := range m.running {
-		now := useOf(pid)
+		now := UseOf(pid)
 		last = Use{CPU: max(last.CPU, now.CPU), Disk: max(last.Disk, now.Disk)}
 		m.running[pid] = last
 		total = Use{total.CPU + last.CPU, total.Disk + last.Disk, total.Blocked || now.Blocked}
@@ -64,8 +64,8 @@ func (m *Meter) Read() Use {
 	return total
 }
 
-// useOf leaves out whatever it cannot read, as of a process that has ended.
-func useOf(pid int) (use Use) {
+// UseOf reads a process so far. It leaves out whatever it cannot read, as of a process that has ended.
+func UseOf(pid int) (use Use) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return use

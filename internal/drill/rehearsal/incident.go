@@ -44,6 +44,7 @@ type IncidentOptions struct {
 	LinkCopies bool
 	// Board, if set, makes it the board's incident.
 	Board *BoardOptions
+	Crowd CrowdOptions
 
 	Operator, Member Means
 	Trustees         [history.TrusteeQuorum]Means
@@ -69,6 +70,7 @@ type IncidentResult struct {
 	// Timesheet says where each party's time went in each phase.
 	Timesheet []timesheet.Row `json:"timesheet"`
 	*BoardResult
+	Crowd *CrowdResult `json:"crowd,omitempty"`
 	// WatchGivenUp says that the member's watch was stopped at its limit, and would have pulled more.
 	WatchGivenUp bool `json:"watch_given_up"`
 
@@ -223,11 +225,11 @@ func (in *incident) perform(ctx context.Context) (err error) {
 		in.background.Go(func() { in.linkReplicas(ctx) })
 	}
 	// The replicas are stopped as soon as may be, since each copies the whole log.
-	afterwards := []step{{name: "watch", do: in.watch}}
+	afterwards := in.crowdSteps()
 	if in.board != nil {
 		afterwards = append(afterwards, in.board.historySteps()...)
 	}
-	in.result.Afterwards, err = in.follow(ctx, append(afterwards,
+	in.result.Afterwards, err = in.follow(ctx, append(afterwards, step{name: "watch", do: in.watch},
 		step{name: "look up the disputed blocks", do: in.checkAndStopReplicas}, step{name: "documents", do: in.awaitCommands}))
 	if err == nil && in.board != nil {
 		err = in.board.finish(ctx)
