@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"sync/atomic"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch/internal/feed"
@@ -97,25 +96,17 @@ func NewestBase(ctx context.Context, c *client.Client, options Options) uint64 {
 	return 0
 }
 
-// abridging is the use of a base, as another goroutine sees it.
-type abridging struct {
-	underWay atomic.Bool
-	// spared is how many entries need not be read.
-	spared atomic.Uint64
-}
-
-// begin returns the bases of at most some size that a feed may use.
-func (a *abridging) begin(ctx context.Context, source *feed.Feed, options *Options, most uint64) (vouched []trust.SignedBase) {
-	if !options.WholeLog {
-		vouched = source.Vouched(ctx, most)
+// usableBases returns those of at most some size that a feed may use.
+func usableBases(ctx context.Context, source *feed.Feed, options *Options, most uint64) []trust.SignedBase {
+	if options.WholeLog {
+		return nil
 	}
-	a.underWay.Store(len(vouched) > 0)
-	return vouched
+	return source.Vouched(ctx, most)
 }
 
-// finish has the feed take what it can from one of those. If that fails, the feed reads the whole log, which costs only time.
-func (a *abridging) finish(ctx context.Context, source *feed.Feed, options *Options, vouched []trust.SignedBase, interests []feed.Interest) {
-	defer a.underWay.Store(false)
+// abridge has the feed take what it can from one of those, and returns how many entries that spares.
+// If it fails, the feed reads the whole log, which costs only time.
+func abridge(ctx context.Context, source *feed.Feed, options *Options, vouched []trust.SignedBase, interests []feed.Interest) (spared uint64) {
 	found, err := source.Abridge(ctx, vouched, interests)
 	if err != nil && ctx.Err() == nil {
 		options.Trouble(fmt.Errorf("the whole log is read, since no vouched base could be used: %w", err))
@@ -125,9 +116,10 @@ func (a *abridging) finish(ctx context.Context, source *feed.Feed, options *Opti
 		for _, s := range f.Unproven {
 			b.Unproven = append(b.Unproven, Stretch(s))
 		}
-		a.spared.Store(b.Size)
 		options.Rests(b)
+		spared = b.Size
 	}
+	return spared
 }
 
 // abridge serves the members that start at the first entry. Any other goes on from the log itself, as an unbroken run would have.
@@ -150,8 +142,8 @@ func (w *watcher) abridge(ctx context.Context) {
 			}
 		}})
 	}
-	if a := new(abridging); len(interests) > 0 {
-		a.finish(ctx, w.feed, w.options, a.begin(ctx, w.feed, w.options, most), interests)
+	if len(interests) > 0 {
+		abridge(ctx, w.feed, w.options, usableBases(ctx, w.feed, w.options, most), interests)
 	}
 }
 

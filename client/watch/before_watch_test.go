@@ -47,15 +47,14 @@ func TestAFirstWatchReportsNumbersStolenBeforeIt(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withAndWithoutHistory(t, func(s *scene) {
-				s.Do(s.add("clerk", entry.AllRoles), "ALICE")
-				theft := steal(s)
-				s.position = Position{}
-				s.wantForeign(theft)
-				s.wantForeign(s.resell(taken))
-				s.options.Relist = true
-				s.wantForeign()
-			})
+			s := newScene(t)
+			s.Do(s.add("clerk", entry.AllRoles), "ALICE")
+			theft := steal(s)
+			s.position = Position{}
+			s.wantForeign(theft)
+			s.wantForeign(s.resell(taken))
+			s.options.Relist = true
+			s.wantForeign()
 		})
 	}
 }
@@ -66,11 +65,10 @@ func TestAFirstWatchFollowsNumbersThatLeftWithoutTheHoldersName(t *testing.T) {
 	s.position = Position{}
 	s.wantForeign(theft, resale)
 
-	withAndWithoutHistory(t, func(s *scene) {
-		s.Forge(s.Change(s.sale(taken), deal...), s.Change(&entry.Withdraw{Holder: s.thief}, "THIEF"))
-		s.startAfresh()
-		s.wantForeign(s.resell(taken))
-	})
+	s = newScene(t)
+	s.Forge(s.Change(s.sale(taken), deal...), s.Change(&entry.Withdraw{Holder: s.thief}, "THIEF"))
+	s.startAfresh()
+	s.wantForeign(s.resell(taken))
 }
 
 func TestAFirstWatchTakesNoHonestSaleForATheft(t *testing.T) {
@@ -103,17 +101,16 @@ func TestAFirstWatchTakesNoHonestSaleForATheft(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withAndWithoutHistory(t, func(s *scene) {
-				s.Do(s.add("clerk", entry.AllRoles), "ALICE")
-				sell(s)
-				s.Do(&entry.Transfer{From: s.thief, To: s.fence, Range: block("10.1.5.0/25")}, "THIEF", "FENCE", "registrar")
-				for _, s.name = range []string{"POOL", "FENCE", "ALICE"} {
-					s.position = Position{}
-					s.wantForeign()
-				}
-				s.resell("10.1.5.128/25")
+			s := newScene(t)
+			s.Do(s.add("clerk", entry.AllRoles), "ALICE")
+			sell(s)
+			s.Do(&entry.Transfer{From: s.thief, To: s.fence, Range: block("10.1.5.0/25")}, "THIEF", "FENCE", "registrar")
+			for _, s.name = range []string{"POOL", "FENCE", "ALICE"} {
+				s.position = Position{}
 				s.wantForeign()
-			})
+			}
+			s.resell("10.1.5.128/25")
+			s.wantForeign()
 		})
 	}
 }
@@ -174,14 +171,13 @@ func TestAFirstWatchReportsASecondTheftInAnothersName(t *testing.T) {
 
 // A stolen key signs like its owner, so only the holder can tell such a sale from its own.
 func TestAFirstWatchPutsEachEarlierSaleToTheHolder(t *testing.T) {
-	withAndWithoutHistory(t, func(s *scene) {
-		sell := func(numbers string) entry.ID { return s.save(s.Change(s.sale(numbers), deal...)) }
-		kept := sell("10.1.4.0/24")
-		s.void(s.log(s.Change(s.sale("10.1.6.0/24"), deal...)))
-		s.recover()
-		unjudged := sell(taken)
-		s.position = Position{}
-		s.want("sales to confirm", func(e Event) bool { return e.Flagged() && !e.Foreign }, []entry.ID{kept, unjudged})
-		s.want("sales told twice", Event.Flagged, nil)
-	})
+	s := newScene(t)
+	sell := func(numbers string) entry.ID { return s.save(s.Change(s.sale(numbers), deal...)) }
+	kept := sell("10.1.4.0/24")
+	s.void(s.log(s.Change(s.sale("10.1.6.0/24"), deal...)))
+	s.recover()
+	unjudged := sell(taken)
+	s.position = Position{}
+	s.want("sales to confirm", func(e Event) bool { return e.Flagged() && !e.Foreign }, []entry.ID{kept, unjudged})
+	s.want("sales told twice", Event.Flagged, nil)
 }

@@ -58,9 +58,9 @@ func TestASaleByAKeyThatWasAddedUnderAFalseThresholdIsFlagged(t *testing.T) {
 	}
 }
 
-func TestFingerprintsOutweighTwoFalseThresholds(t *testing.T) {
+func TestAnOldPositionFlagsASaleUnderTwoFalseThresholds(t *testing.T) {
 	s := newScene(t)
-	s.Do(s.add("clerk", entry.RoleManage), "ALICE") // its fingerprint has no threshold, so it goes on counting
+	s.Do(s.add("clerk", entry.RoleManage), "ALICE")
 	s.Do(s.add("seller", entry.RoleTransfer), "ALICE")
 	roles := []entry.Roles{entry.RoleTransfer, entry.RoleManage}
 	for _, role := range roles {
@@ -72,6 +72,21 @@ func TestFingerprintsOutweighTwoFalseThresholds(t *testing.T) {
 		s.Forge(s.Change(s.need(role, 1), "ALICE", "clerk"), s.Change(&entry.Withdraw{Holder: s.thief}, "THIEF"))
 	}
 	s.wantForeign(s.Do(s.add("intruder", entry.AllRoles), "clerk"), s.Do(s.sale("10.1.5.0/24"), "intruder", "THIEF", "registrar"))
+}
+
+func TestAKeyThatWasReplacedSinceAPositionCountsUntilThen(t *testing.T) {
+	for name, keys := range formsOfKeys {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.startAfresh()
+			s.position.Keys = keys(s)
+			s.editBy("ALICE")
+			s.Do(s.add("new", entry.AllRoles), "ALICE")
+			s.Do(s.remove("ALICE"), "new")
+			s.editBy("new")
+			s.wantForeign(s.editBy("ALICE"))
+		})
+	}
 }
 
 func TestAnAdditionThatIsLoggedAgainBringsNoOtherKeyBack(t *testing.T) {

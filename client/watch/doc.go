@@ -65,17 +65,15 @@
 //   - `unproven_junk`: Changes that the rules of their day did not know, which have no effect
 //
 // `--whole-log` proves all, and believes no trustee. The whole log is also read if there is no base, if the
-// replicas give too few entries, if yours exceed 256 MiB or a twelfth of the log, and for `POOL --from 0`. While a
-// long read checks your contacts, the watch reports on the replicas' word, and afterwards repeats any event whose
-// marks were wrong. `--believe-history` spares that read, but a hostile replica can then hide a theft, or a key's
-// removal.
+// replicas give too few entries, if yours exceed 256 MiB or a twelfth of the log, and for `POOL --from 0`. Events
+// wait until your contacts have been checked, and none is lost meanwhile.
 //
 // # Positions
 //
 // On stopping, the watch prints the position to go on from (`from` under `--json`). Give it back with one `--from`
 // for each holder, and the watch needs no replica, once its contacts have been checked. It stays with the
 // position's holder if the handle is gone, and fails if the handle names another. Earlier releases' positions
-// work, but follow one of 0.6.0 with a `--relist`.
+// work. With one of 0.7.0 or earlier, it checks the contacts afresh.
 //
 //   - `EPOCH:ENTRY:HOLDER+NUMBERS=REST`: All that the watch knows. A range with a minus is left out of the
 //     numbers: `+-10.1.5.0/24,…`.

@@ -1,40 +1,16 @@
 package watch
 
 import (
-	"context"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"reflect"
 	"testing"
-	"time"
 
-	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/node/server"
-	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/number"
-	"meridian.example/cadastre/state"
 )
-
-// withAndWithoutHistory runs a test with a replica that serves histories, and with one that does not.
-func withAndWithoutHistory(t *testing.T, test func(s *scene)) {
-	t.Run("from the log", func(t *testing.T) { test(newScene(t)) })
-	t.Run("from a history", func(t *testing.T) {
-		s := newScene(t)
-		c, err := client.New(s.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{servertest.Serve(t, s.Registry, server.Config{Index: s.Index()})}})
-		logtest.Must(t, err)
-		defer c.Close()
-		s.client, s.options.BelieveHistory = c, true
-		test(s)
-	})
-}
 
 func TestAFirstWatchCountsNoPlantedKey(t *testing.T) {
 	forge := func(s *scene, signers ...string) {
@@ -61,31 +37,29 @@ func TestAFirstWatchCountsNoPlantedKey(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withAndWithoutHistory(t, func(s *scene) {
-				s.Do(s.add("heir", entry.AllRoles), "ALICE")
-				s.Do(s.remove("ALICE"), "heir")
-				s.Do(s.add("second", entry.AllRoles), "heir")
-				plant(s)
-				s.startAfresh()
-				s.wantWarning(key("planted").String())
-				s.routeBy("heir", "second")
-				s.wantForeign(s.editBy("planted"))
-				s.options.Relist = true
-				s.wantForeign(s.editBy("planted"))
-			})
+			s := newScene(t)
+			s.Do(s.add("heir", entry.AllRoles), "ALICE")
+			s.Do(s.remove("ALICE"), "heir")
+			s.Do(s.add("second", entry.AllRoles), "heir")
+			plant(s)
+			s.startAfresh()
+			s.wantWarning(key("planted").String())
+			s.routeBy("heir", "second")
+			s.wantForeign(s.editBy("planted"))
+			s.options.Relist = true
+			s.wantForeign(s.editBy("planted"))
 		})
 	}
 }
 
 func TestAWatchFromAnIndexJudgesByTheThresholdOfItsOwnEntry(t *testing.T) {
-	withAndWithoutHistory(t, func(s *scene) {
-		s.Do(s.add("clerk", entry.AllRoles), "ALICE")
-		s.Do(s.need(entry.RoleTransfer, 2), "ALICE")
-		s.position = Position{Next: s.size()}
-		theft := s.log(s.Change(s.sale("10.1.5.0/24"), deal...))
-		s.Do(s.need(entry.RoleTransfer, 1), "ALICE")
-		s.wantForeign(theft)
-	})
+	s := newScene(t)
+	s.Do(s.add("clerk", entry.AllRoles), "ALICE")
+	s.Do(s.need(entry.RoleTransfer, 2), "ALICE")
+	s.position = Position{Next: s.size()}
+	theft := s.log(s.Change(s.sale("10.1.5.0/24"), deal...))
+	s.Do(s.need(entry.RoleTransfer, 1), "ALICE")
+	s.wantForeign(theft)
 }
 
 func TestARoutingChangeByTheHoldersOwnKeyIsToConfirm(t *testing.T) {
@@ -160,33 +134,5 @@ func TestAPositionKeepsItsKeysWhateverTheAssignments(t *testing.T) {
 		if got, err := p.records(o); err != nil || !reflect.DeepEqual(got, wantRecords) {
 			t.Errorf("with the file: %v, the records are wrong: %v", o == home, err)
 		}
-	}
-}
-
-func TestAHistoryThatNeverEndsLeavesTheWatchToTheLog(t *testing.T) {
-	s := newScene(t)
-	honest, err := url.Parse(servertest.Serve(t, s.Registry, server.Config{Index: s.Index()}))
-	logtest.Must(t, err)
-	mux := http.NewServeMux()
-	mux.Handle("/", httputil.NewSingleHostReverseProxy(honest))
-	mux.HandleFunc(api.PathHistory, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
-	liar := httptest.NewServer(mux)
-	defer liar.Close()
-	defer liar.CloseClientConnections()
-	// No request times out, as none does among endless empty pages.
-	c, err := client.New(s.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{liar.URL}, Timeout: time.Hour})
-	logtest.Must(t, err)
-	defer c.Close()
-
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	s.options.Trouble, s.options.Believes, s.options.BelieveHistory = func(error) {}, func(*state.Holder) {}, true
-	start, err := begin(ctx, c, &s.options, []Target{{Holder: "ALICE"}})
-	logtest.Must(t, err)
-	start.historyPatience = time.Millisecond
-	pasts, err := start.readPasts(ctx, c.Chain())
-	logtest.Must(t, err)
-	if start.settle(pasts, c.Chain()); pasts[s.alice] == nil || !start.members[0].filter.Contacts.Keys[key("ALICE")].Counts {
-		t.Error("the holder's key does not count")
 	}
 }

@@ -2,12 +2,9 @@ package watch
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -17,19 +14,16 @@ import (
 	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/state"
 )
 
-// A position's Keys has one of four forms:
+// A position's Keys has one of these forms:
 //
 //   - keysForm, and then a filter's contacts in base64, which end with the place and range of each that has one, and after 0.11.0 a dot and its records;
 //   - from 0.8.0 to 0.10.0, the same after undemandingForm, without the demand at the end;
-//   - from 0.7.0, fingerprints with commas between, and then rosterForm and a roster;
-//   - from 0.6.0, the fingerprints alone.
+//   - up to 0.7.0, anything else, which is passed over.
 const (
 	keysForm        = "v3."
 	undemandingForm = "v2."
-	rosterForm      = "k"
 )
 
 var errBadKeys = errors.New("the position's keys cannot be read, so give it as the last watch printed it")
@@ -74,10 +68,10 @@ func (p Position) hasContacts() bool {
 	return strings.HasPrefix(p.Keys, keysForm) || strings.HasPrefix(p.Keys, undemandingForm)
 }
 
-// contacts returns the list that p has, or nil if it has only fingerprints, or the list was in a file that is gone.
+// contacts returns the list that p has, or nil if it has none, or the list was in a file that is gone.
 func (p Position) contacts(o overflow) (*filter.Contacts, error) {
 	if !p.hasContacts() {
-		return p.roster(o), nil
+		return nil, nil
 	}
 	whole, missing := o.restore(p.Keys)
 	if missing != "" && (whole == keysForm || whole == undemandingForm) {
@@ -159,61 +153,3 @@ func (p Position) records(o overflow) (*filter.Records, error) {
 	}
 	return records, nil
 }
-
-// roster reads TRANSFER.MANAGE.LASTRESORT, and then /ROLES.KEY for each contact.
-func (p Position) roster(o overflow) *filter.Contacts {
-	text, found := strings.CutPrefix(p.Keys[strings.LastIndex(p.Keys, ",")+1:], rosterForm)
-	if !found {
-		return nil
-	}
-	text, _ = o.restore(text)
-	parts := strings.Split(text, "/")
-	var transfer, manage uint8
-	var lastResort bool
-	if _, err := fmt.Sscanf(parts[0], "%d.%d.%t", &transfer, &manage, &lastResort); err != nil {
-		return nil
-	}
-	c := filter.Listed(p.Next, int(transfer), int(manage), lastResort)
-	for _, part := range parts[1:] {
-		var roles uint8
-		var keyText string
-		_, err := fmt.Sscanf(part, "%d.%s", &roles, &keyText)
-		key, keyErr := sig.ParsePublicKey(keyText)
-		if err != nil || keyErr != nil {
-			return nil
-		}
-		c.Believe(key, entry.Roles(roles), number.Range{}, p.Next-1) // any entry before the position may have added it
-	}
-	return &c
-}
-
-// vouchedRoles returns those of a listed contact's roles that p's fingerprints bear out, and whether they name it at all.
-// A fingerprint stands for a key and, if that had the transfer role, for the holder's threshold too.
-func (p Position) vouchedRoles(contact state.Contact, holder *state.Holder) (entry.Roles, bool) {
-	if p.hasSeller(contact.Key, holder.TransferThreshold) {
-		return contact.Roles, true
-	}
-	return contact.Roles &^ entry.RoleTransfer, p.hasFingerprintOf(contact.Key.String())
-}
-
-// vouchedThreshold returns the transfer threshold in the fingerprint of any listed contact, or 0.
-func (p Position) vouchedThreshold(listed []state.Contact) (need int) {
-	for need = entry.MaxSignatures; need > 0; need-- {
-		if slices.ContainsFunc(listed, func(c state.Contact) bool { return p.hasSeller(c.Key, need) }) {
-			break
-		}
-	}
-	return need
-}
-
-func (p Position) hasSeller(key sig.PublicKey, threshold int) bool {
-	return p.hasFingerprintOf(fmt.Sprintf("%s transfer %d", key, threshold))
-}
-
-func (p Position) hasFingerprintOf(text string) bool {
-	sum := sha256.Sum256([]byte(text))
-	return slices.Contains(strings.Split(p.Keys, ","), hex.EncodeToString(sum[:12]))
-}
-
-// hasFingerprints reports whether p's Keys are of a release up to 0.7.0, and name any key.
-func (p Position) hasFingerprints() bool { return p.Keys != "" && !p.hasContacts() }

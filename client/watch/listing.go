@@ -25,13 +25,15 @@ type listing struct {
 	known *filter.Contacts
 }
 
-// wasStopped reports whether an earlier run was stopped during the check, and so left no keys.
-func (l listing) wasStopped() bool {
-	return l.from.Holder != "" && l.from.Next > 0 && l.from.Keys == ""
+// lacksKeys reports whether an earlier run left a position and no keys to go on with: it was stopped during the check, or is of release 0.7.0 or earlier.
+func (l listing) lacksKeys() bool {
+	return l.from.Holder != "" && l.from.Next > 0 && !l.from.hasContacts()
 }
 
 // isFirst reports whether no run has yet looked at what came before the member's place.
-func (l listing) isFirst() bool { return l.known == nil && (l.from.Next == 0 || l.wasStopped()) }
+func (l listing) isFirst() bool {
+	return l.known == nil && (l.from.Next == 0 || l.lacksKeys() && l.from.Keys == "")
+}
 
 // powers are the contacts and thresholds that a past leads to. They implement rules.Keyring.
 type powers struct {
@@ -114,16 +116,14 @@ func thresholdThen(then, now, listed int) int {
 	return max(then, listed)
 }
 
-// settle gives each listed member its contacts. One that has no past gets the registry's list as it is.
+// settle gives each listed member its contacts.
 func (s *starter) settle(pasts map[entry.HolderID]*past, chain *trust.Chain) {
 	for _, l := range s.listings {
 		m, id := l.member, l.member.filter.Holder
-		then, now := powers{Holder: &l.holder}, powers{Holder: &l.holder}
-		if p := pasts[id]; p != nil {
-			then, now = p.powersBefore(m.next, id, chain), p.powersBefore(math.MaxUint64, id, chain)
-			if p.holdings != nil && l.isFirst() {
-				p.holdings.handTo(m, s.options.Drop)
-			}
+		p := pasts[id]
+		then, now := p.powersBefore(m.next, id, chain), p.powersBefore(math.MaxUint64, id, chain)
+		if p.holdings != nil && l.isFirst() {
+			p.holdings.handTo(m, s.options.Drop)
 		}
 		if l.known == nil || s.options.Relist {
 			s.takeContacts(l, then, now)
@@ -139,26 +139,18 @@ func (s *starter) takeContacts(l listing, then, now powers) {
 	holder.TransferThreshold = thresholdThen(then.TransferThreshold, now.TransferThreshold, holder.TransferThreshold)
 	holder.ManageThreshold = thresholdThen(then.ManageThreshold, now.ManageThreshold, holder.ManageThreshold)
 	contacts := filter.Listed(m.next, holder.TransferThreshold, holder.ManageThreshold, holder.LastResort && now.LastResort)
-	if p.hasFingerprints() && !s.options.Relist {
-		// Fingerprints lack the managers' threshold. A false one must not let fewer keys than a sale needs add another.
-		need := p.vouchedThreshold(listed)
-		contacts.Transfer.Need, contacts.Manage.Need = max(contacts.Transfer.Need, need), max(contacts.Manage.Need, need)
-	}
-	// Keys that were edited or removed since a run was stopped are as the past had them there.
-	wasStopped := l.wasStopped()
+	// Keys that were edited or removed since such a run are as the past had them there.
+	lacksKeys := l.lacksKeys()
 	for _, contact := range then.Contacts {
-		if wasStopped && !now.Contact(contact.Key).Live {
+		if lacksKeys && !now.Contact(contact.Key).Live {
 			contacts.Believe(contact.Key, contact.Roles, contact.Range, m.next-1)
 		}
 	}
 	holder.Contacts = nil
 	for _, contact := range listed {
 		believed := contact.Index < m.next || p.Next == 0 || l.known != nil && l.known.Keys[contact.Key].Counts
-		if p.hasFingerprints() && !s.options.Relist {
-			contact.Roles, believed = p.vouchedRoles(contact, &l.holder)
-		}
 		proven := now.Contact(contact.Key)
-		if earlier := then.Contact(contact.Key); wasStopped && earlier.Live && !believed {
+		if earlier := then.Contact(contact.Key); lacksKeys && earlier.Live && !believed {
 			contact.Roles, contact.Range, proven.Roles, proven.Range, believed = earlier.Roles, earlier.Range, earlier.Roles, earlier.Range, true
 		}
 		if both, shared := filter.Narrower(contact.Range, proven.Range); shared {
@@ -178,8 +170,8 @@ func (s *starter) takeContacts(l listing, then, now powers) {
 		}
 	}
 	m.filter.Contacts = contacts
-	if p.Next > 0 && !s.options.Relist && !p.hasFingerprints() {
-		s.options.Trouble(fmt.Errorf("the position has no keys, so the watch counts those that the registry lists now, and dates from before entry %d", m.next))
+	if p.Next > 0 && !s.options.Relist {
+		s.options.Trouble(fmt.Errorf("the position has no keys, or is of release 0.7.0 or earlier, so the watch counts those that the registry lists now, and dates from before entry %d", m.next))
 	}
 	s.options.Believes(&holder)
 }

@@ -5,23 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"meridian.example/cadastre/client/watch/internal/feed"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/registry/keyring"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
-// longestHistory is the most pages of a holder's history that are read. Each entry comes with a proof, so the log itself is cheaper beyond.
-const longestHistory = 200
-
-// historyPatience bounds each of those pages, which a hostile replica can spread over a request for every entry of the log.
-const historyPatience = time.Minute
+// longRead is how many entries are worth a warning that events wait for them: about a minute's on a slow link.
+const longRead = 1 << 20
 
 // A past is the logged changes to one holder's contacts and thresholds, in order. An intruder
 // writes the registry's list as it likes, but cannot make these lead to a key of its own.
@@ -72,59 +67,11 @@ func bearsOnPast(op entry.Op) bool { return keyring.BearsOn(op) || op.Code() == 
 
 // readPasts reads the log once, or a base and the rest, for all the listed holders. Nothing less shows that no removal of a key is left out.
 func (s *starter) readPasts(ctx context.Context, chain *trust.Chain) (map[entry.HolderID]*past, error) {
-	pasts, unread := map[entry.HolderID]*past{}, map[entry.HolderID]*past{}
+	pasts := map[entry.HolderID]*past{}
 	for _, l := range s.listings {
-		id := l.member.filter.Holder
-		if s.options.BelieveHistory {
-			p, err := s.readHistory(ctx, id, chain)
-			if err == nil {
-				pasts[id] = p
-				continue
-			}
-			if ctx.Err() != nil {
-				return nil, ctx.Err()
-			}
-			s.options.Trouble(fmt.Errorf("the whole log is read once to check the contacts of holder %s, for want of its history: %w", id.Short(), err))
-		}
-		pasts[id] = s.newPast(id, chain)
-		unread[id] = pasts[id]
+		pasts[l.member.filter.Holder] = s.newPast(l.member.filter.Holder, chain)
 	}
-	if len(unread) == 0 {
-		return pasts, nil
-	}
-	return pasts, s.readLog(ctx, unread)
-}
-
-func (s *starter) readHistory(ctx context.Context, id entry.HolderID, chain *trust.Chain) (*past, error) {
-	var items []history.Item
-	before := uint64(history.Newest)
-	for page := 0; before > 0; page++ {
-		if page == longestHistory {
-			return nil, fmt.Errorf("it has over %d entries", longestHistory*history.MaxLimit)
-		}
-		asking, cancel := context.WithTimeout(ctx, s.historyPatience)
-		h, err := s.client.History(asking, history.Subject{Holder: id}, before, history.MaxLimit)
-		cancel()
-		if err != nil {
-			return nil, err
-		}
-		if history.AnyUnknown(h.Items) {
-			return nil, fmt.Errorf("the replica at checkpoint %s lacks a recovery's verdicts", h.Checkpoint)
-		}
-		for _, item := range h.Items {
-			if item.Change == nil || bearsOnPast(item.Change.Op) || filter.Moves(item.Change.Op) {
-				items = append(items, item)
-			}
-		}
-		before = h.Next
-	}
-	p := s.newPast(id, chain)
-	for _, item := range slices.Backward(items) {
-		if p.takeImports(id, item.Imports); item.Change != nil {
-			p.take(id, filter.Read(item.Index, item.Change.Bytes()), item.Verdict)
-		}
-	}
-	return p, nil
+	return pasts, s.readLog(ctx, pasts)
 }
 
 // readLog fills in pasts up to the client's checkpoint. That can take hours, so it keeps its place through an outage or a new epoch.
@@ -133,13 +80,14 @@ func (s *starter) readLog(ctx context.Context, pasts map[entry.HolderID]*past) e
 	defer cancel()
 	head, source := s.client.Head(), s.newFeed()
 	defer source.Close()
-	vouched := s.abridging.begin(ctx, source, s.options, head.Tree.Size)
+	vouched := usableBases(ctx, source, s.options, head.Tree.Size)
 	setAside, err := setAsideOf(ctx, source, pasts)
 	if err != nil {
-		s.abridging.underWay.Store(false)
 		return err
 	}
-	s.abridging.finish(ctx, source, s.options, vouched, interestsOfPasts(pasts, setAside))
+	if rest := head.Tree.Size - abridge(ctx, source, s.options, vouched, interestsOfPasts(pasts, setAside)); rest > longRead {
+		s.options.Trouble(fmt.Errorf("no event is reported until %d entries that no base covers have been read to check the contacts: none is lost meanwhile", rest))
+	}
 	for next, failures := uint64(1), 0; next < head.Tree.Size; {
 		var entries []feed.Entry
 		if entries, next, err = source.Read(ctx, sieveOf(pasts), next, head.Tree.Size, head.Verified); err == nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch/internal/feed"
@@ -24,9 +23,6 @@ type starter struct {
 	unanswered bool
 	// listings await settle.
 	listings []listing
-	// historyPatience is how long the replicas get for one page of a history.
-	historyPatience time.Duration
-	abridging       *abridging
 }
 
 func (s *starter) newFeed() *feed.Feed {
@@ -58,8 +54,7 @@ func (s *starter) start(ctx context.Context, target Target) (*member, error) {
 	if chain := s.client.Chain(); p.Epoch == 0 && p.Next > 0 {
 		m.epoch, m.next = chain.Current().Number, min(p.start(chain), max(s.size(), 1))
 	}
-	// A stored position of 0.7.0 has keys, and no numbers.
-	listsNumbers := contacts != nil && (!m.byIndex || !p.hasFingerprints())
+	listsNumbers := contacts != nil
 	if contacts == nil && m.next == 1 { // only the founding record is earlier
 		m.filter.Contacts = filter.Unborn()
 		m.filter.Open(s.client.Chain().Effects()[:1])

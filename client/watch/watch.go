@@ -44,9 +44,7 @@ type Options struct {
 	// Relist takes the registry's word again as the watch starts. Its contacts and
 	// thresholds replace the position's, and its numbers are added.
 	Relist bool
-	// BelieveHistory checks listed contacts against the holder's history, and not a base or the whole log. That is
-	// less to read. It is off because replicas that leave a removal out of the history can then pass off the key.
-	// Turn it on if a monitor vouches for them (journal/bugs/first-watch-believes-a-history.md).
+	// Deprecated: BelieveHistory has no effect. Contacts are checked against a base and the log.
 	BelieveHistory bool
 	// WholeLog takes nothing from a base that the trustees vouched for. It is off because it costs about 100 bytes for each entry of
 	// the log. Turn it on to doubt the trustees, or to prove what a Basis leaves unproven (journal/watch-from-a-base.md).
@@ -59,8 +57,7 @@ type Options struct {
 	// show that it has, or cannot learn what a recovery undid.
 	Once bool
 	TLS  *tls.Config
-	// Believes, if set, is shown the contacts that are taken on the registry's word, before any event. If checking them
-	// takes a while, events are reported meanwhile. It is then shown them again, and events whose marks were wrong come again.
+	// Believes, if set, is shown the contacts that are taken on the registry's word, before any event.
 	Believes func(*state.Holder)
 	// Save, if set, is given the positions at the start, soon after events have been reported, and
 	// at the end. They are never shortened. If it fails, the watch ends.
@@ -123,9 +120,8 @@ func FollowAll(ctx context.Context, c *client.Client, targets []Target, options 
 		return positions, err
 	}
 	if len(start.listings) > 0 {
-		early := newInterim(&options, report)
-		positions, report = start.places(), early.report
-		if start, err = early.cover(ctx, start, positions); err != nil {
+		positions = start.places()
+		if start, err = start.check(ctx, positions, report); err != nil {
 			for i, p := range positions {
 				var keepErr error
 				if positions[i], keepErr = p.shortened(overflowOf(c)); keepErr != nil {

@@ -51,7 +51,8 @@ line for each holder says where to resume.`,
 	cmd.Flags().StringArrayVar(&f.hook.args, "exec-arg", nil, "give the program this `argument` (repeatable)")
 	cmd.Flags().StringVar(&f.stateDir, "state", "", "keep the positions in this `directory`, and go on from them (default with --exec: in the client's memory)")
 	cmd.Flags().BoolVar(&f.options.Relist, "relist", false, "believe the registry's present contacts and thresholds in place of the position's, and add the numbers that it lists")
-	cmd.Flags().BoolVar(&f.options.BelieveHistory, "believe-history", false, "check the listed contacts against the replicas' history of the holder, which is quick but may lack a key's removal (default: against a base and the log)")
+	cmd.Flags().Bool("believe-history", false, "")
+	_ = cmd.Flags().MarkDeprecated("believe-history", "and has no effect: leave it out") // It exists.
 	cmd.Flags().BoolVar(&f.options.WholeLog, "whole-log", false, "read the holder's past from the whole log, and take nothing from a base that the trustees vouched for")
 	cmd.Flags().StringArrayVar(&f.drop, "drop", nil, "stop watching these `numbers`, except any that the registry lists as the holder's (repeatable)")
 	return cmd

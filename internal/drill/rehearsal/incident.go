@@ -389,7 +389,7 @@ func awaitCommands(parties []*party) (err error) {
 // watch has a member whom the intrusion did not touch follow the recovery, from where it had read to.
 func (in *incident) watch(ctx context.Context) error {
 	p := in.member
-	args := append([]string{"watch", in.expected.Bystander(), "--once", "--json", "--believe-history", "--trust", p.trust(), "--from", strconv.FormatUint(in.seen, 10)},
+	args := append([]string{"watch", in.expected.Bystander(), "--once", "--json", "--trust", p.trust(), "--from", strconv.FormatUint(in.seen, 10)},
 		repeated("--replica", p.replicas...)...)
 	var out bytes.Buffer
 	limited, cancel := context.WithTimeout(ctx, cmp.Or(in.options.WatchLimit, math.MaxInt64))

@@ -10,19 +10,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
-	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/node/server"
-	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
@@ -97,7 +90,7 @@ func TestAWatchThatIsStoppedWhileItChecksTheContactsLosesNoSale(t *testing.T) {
 	}
 }
 
-func TestAWatchTellsOfSalesAndRecoveriesWhileItChecksTheContacts(t *testing.T) {
+func TestAWatchTellsOfWhatHappenedWhileItCheckedTheContacts(t *testing.T) {
 	t.Parallel()
 	for name, givesUp := range map[string]bool{"keeping all": false, "giving up a branch": true} {
 		t.Run(name, func(t *testing.T) {
@@ -106,9 +99,7 @@ func TestAWatchTellsOfSalesAndRecoveriesWhileItChecksTheContacts(t *testing.T) {
 			s.Do(s.add("old", entry.AllRoles), "ALICE")
 			s.log(s.Change(s.remove("old"), "ALICE")) // the registry goes on listing the key
 			s.begin()
-			s.hear(steal(s.Registry, s.alice, s.thief, "10.1.5.0/24"), false)
-			edit := s.editBy("old")
-			s.hear(edit, false)
+			sale, edit := steal(s.Registry, s.alice, s.thief, "10.1.5.0/24"), s.editBy("old")
 			branch := s.Clone()
 			branch.Member("LOST", "10.4.0.0/16")
 			s.recover(func(record *trust.Record) {
@@ -116,11 +107,12 @@ func TestAWatchTellsOfSalesAndRecoveriesWhileItChecksTheContacts(t *testing.T) {
 					givingUp(branch)(record)
 				}
 			})
+			s.mended.Store(true)
+			s.hear(sale, false)
+			s.hear(edit, true)
 			if e := <-s.heard; !e.Recovery {
 				t.Fatalf("it reports %v, and not the recovery", e)
 			}
-			s.mended.Store(true)
-			s.hear(edit, true)
 			s.hear(s.editBy("ALICE"), false)
 			if saved, _ := s.stop(); !saved.hasContacts() || saved.Epoch != 2 {
 				t.Errorf("the position is %s", saved)
@@ -150,53 +142,5 @@ func TestAWatchThatIsStoppedJustBeforeARecoveryNamesTheLostKey(t *testing.T) {
 	})
 	if recovery := s.events()[0]; !slices.Equal(recovery.LostKeys, []sig.PublicKey{key("ALICE")}) {
 		t.Errorf("the recovery is %v", recovery)
-	}
-}
-
-func TestAnInterimWaitsForWithheldHistoriesOnlyOnce(t *testing.T) {
-	t.Parallel()
-	s := newScene(t)
-	var asked sync.Map
-	liar := proxy(t, servertest.Serve(t, s.Registry, server.Config{Index: s.Index()}), func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.URL.Path != api.PathHistory {
-			return false
-		}
-		for _, id := range []entry.HolderID{s.alice, s.thief} {
-			if strings.Contains(r.URL.RawQuery, id.String()) {
-				asked.Store(id, true)
-			}
-		}
-		<-r.Context().Done()
-		return true
-	})
-	c, err := client.New(s.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{liar}})
-	logtest.Must(t, err)
-	defer c.Close()
-	s.options.Trouble, s.options.Believes = func(error) {}, func(*state.Holder) {}
-	start, err := begin(t.Context(), c, &s.options, []Target{{Holder: "ALICE"}, {Holder: "THIEF"}})
-	logtest.Must(t, err)
-	start.historyPatience = 200 * time.Millisecond
-	sale, told := steal(s.Registry, s.alice, s.thief, "10.1.5.0/24"), false
-	logtest.Must(t, newInterim(&s.options, func(e Event) error { told = told || e.ID == sale; return nil }).watch(t.Context(), start))
-	if !told {
-		t.Fatal("the sale is not told")
-	}
-	if _, waitedAgain := asked.Load(s.thief); waitedAgain {
-		t.Error("the sale waited for the second history too")
-	}
-}
-
-func TestTheInterimWaitsForABaseButNotForEver(t *testing.T) {
-	c := newScene(t).client
-	for reading, want := range map[time.Duration]time.Duration{0: interimAfter, 5 * time.Second: 4 * interimAfter, time.Hour: historyPatience} {
-		synctest.Test(t, func(t *testing.T) {
-			b := &beginning{starter: starter{client: c, historyPatience: historyPatience, abridging: new(abridging)}}
-			b.abridging.underWay.Store(reading > 0)
-			defer time.AfterFunc(reading, func() { b.abridging.underWay.Store(false) }).Stop()
-			began := time.Now()
-			if !(&interim{options: new(Options)}).isWanted(t.Context(), b) || time.Since(began) != want {
-				t.Errorf("with a base that takes %s, it began after %s", reading, time.Since(began))
-			}
-		})
 	}
 }
