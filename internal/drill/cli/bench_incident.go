@@ -26,7 +26,7 @@ var (
 	narrowLinks = []string{"100@30ms", "50@150ms", "15@300ms"}
 )
 
-var boardFlags = []string{"sittings", "sitting-link", "updates", "spare-link", "ruling-from-start"}
+var boardFlags = []string{"sittings", "sitting-link", "updates", "spare-link", "ruling-from-start", "members"}
 
 type incidentFlags struct {
 	rehearsal.IncidentOptions
@@ -78,7 +78,7 @@ func benchIncidentCommand() *cobra.Command {
 	flags.IntVar(&f.Replicas, "replicas", 1, "how many new replicas start; each goes on to copy the log")
 	flags.DurationVar(&f.WatchLimit, "watch-limit", 3*time.Minute, "stop the member's watch after this long; 0 for never")
 	flags.StringVar(&f.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's, with --by-files")
-	flags.IntVar(&f.Crowd.Members, "members", 0, "afterwards, have this many members list all that ever concerned them, all at once")
+	flags.IntVar(&f.Crowd.Members, "members", 0, "after the board's incident, have this many members list all that ever concerned them, all at once")
 	flags.DurationVar(&f.Crowd.Limit, "members-limit", 8*time.Minute, "stop those members after this long; 0 for never")
 	flags.IntVar(&f.Crowd.Updates, "members-updates", 200, "how many updates are sent each second meanwhile")
 	flags.StringVar(&f.operatorMachine, "operator-machine", "8:32", "the operator's `CORES:GIB[:DISK]`, where DISK, such as 2GB, bounds its copy of the log")
@@ -197,16 +197,22 @@ func describeBoard(w io.Writer, r *rehearsal.BoardResult) {
 }
 
 func describeCrowd(w io.Writer, r *rehearsal.CrowdResult) {
-	fmt.Fprintf(w, "%d members listed %d changes from %.0f MB in %.1f s, half of them in %.1f s. %d did not finish.\n",
-		r.Members, r.Changes, float64(r.Pulled)/1e6, r.Seconds, r.Median, r.Unfinished)
+	fmt.Fprintf(w, "%d members listed %d changes from %.0f MB in %.1f s, half of them in %.1f s and 99%% in %.1f. %d did not finish.\n",
+		r.Members, r.Changes, float64(r.Pulled)/1e6, r.Seconds, r.Median, r.P99, r.Unfinished)
 	describe := func(which string, l rehearsal.Lister) {
 		fmt.Fprintf(w, "  The %s: %d changes, %.1f MB, %.1f s\n", which, l.Changes, float64(l.Pulled)/1e6, l.Seconds)
 	}
 	describe("typical one", r.Typical)
 	describe("busiest", r.Busiest)
 	describe("dearest for its changes", r.Dearest)
+	for _, l := range r.Slowest {
+		describe("slowest", l)
+	}
 	fmt.Fprintf(w, "  CPU: %.0f s of theirs, %.0f of the replicas' and %.0f of the mirrors'. One took at most %d MiB.\n",
 		r.CPUSeconds["members"], r.CPUSeconds["replicas"], r.CPUSeconds["mirrors"], r.PeakMemory>>20)
 	u := r.Updates
 	fmt.Fprintf(w, "  Meanwhile %d updates were saved and %d failed: typically in %.0f ms, and the slowest 1%% in over %.0f.\n", u.Saved, u.Failed, u.P50, u.P99)
+	if u.Failed > 0 {
+		fmt.Fprintf(w, "  The first failure: %.300s\n", u.FirstFailure)
+	}
 }

@@ -48,6 +48,8 @@ type CrowdResult struct {
 	Typical Lister `json:"typical"`
 	Busiest Lister `json:"busiest"`
 	Dearest Lister `json:"dearest"`
+	// Slowest are the last few to end.
+	Slowest []Lister `json:"slowest"`
 	// PeakMemory is the most that any took. CPUSeconds are those of all the members, all the replicas and all the mirrors.
 	PeakMemory uint64             `json:"peak_memory_bytes"`
 	CPUSeconds map[string]float64 `json:"cpu_s"`
@@ -79,10 +81,7 @@ func (in *incident) crowdSteps() []step {
 	if in.options.Crowd.Members == 0 {
 		return nil
 	}
-	return []step{
-		{name: "the base is out", do: func(context.Context) error { return awaitCommands(in.signers()) }},
-		{name: "many members' histories", do: in.runCrowd},
-	}
+	return []step{{name: "many members' histories", do: in.runCrowd}}
 }
 
 func (in *incident) runCrowd(ctx context.Context) error {
@@ -223,6 +222,7 @@ func sumUpCrowd(members []*crowdMember) *CrowdResult {
 	last := len(all) - 1
 	slices.SortFunc(all, func(a, b Lister) int { return cmp.Compare(a.Seconds, b.Seconds) })
 	r.Median, r.P99, r.Seconds = all[last/2].Seconds, all[last*99/100].Seconds, all[last].Seconds
+	r.Slowest = slices.Clone(all[max(0, len(all)-5):])
 	slices.SortFunc(all, func(a, b Lister) int { return cmp.Compare(a.Changes, b.Changes) })
 	r.Typical, r.Busiest = all[last/2], all[last]
 	r.Dearest = slices.MaxFunc(all, func(a, b Lister) int { return cmp.Compare(a.shareOfBound(), b.shareOfBound()) })

@@ -5,16 +5,17 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 )
 
 // historySteps have a bystander and the victim each list all that ever concerned it. A step's bytes are what that costs.
 func (b *board) historySteps() []step {
 	e := b.in.expected
-	return []step{
+	return slices.Insert([]step{
 		{name: "the trustees publish their base", do: func(context.Context) error { return awaitCommands(b.in.signers()) }},
 		{name: "a bystander's history", do: func(ctx context.Context) error { return b.listHistory(ctx, e.Bystander()) }},
 		{name: "the victim's history", do: func(ctx context.Context) error { return b.listHistory(ctx, e.Probe.Holder.String()) }},
-	}
+	}, 1, b.in.crowdSteps()...)
 }
 
 func (b *board) listHistory(ctx context.Context, holder string) error {

@@ -225,9 +225,9 @@ func (in *incident) perform(ctx context.Context) (err error) {
 		in.background.Go(func() { in.linkReplicas(ctx) })
 	}
 	// The replicas are stopped as soon as may be, since each copies the whole log.
-	afterwards := in.crowdSteps()
+	var afterwards []step
 	if in.board != nil {
-		afterwards = append(afterwards, in.board.historySteps()...)
+		afterwards = in.board.historySteps()
 	}
 	in.result.Afterwards, err = in.follow(ctx, append(afterwards, step{name: "watch", do: in.watch},
 		step{name: "look up the disputed blocks", do: in.checkAndStopReplicas}, step{name: "documents", do: in.awaitCommands}))

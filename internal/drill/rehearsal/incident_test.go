@@ -61,7 +61,7 @@ func TestTheBoardsIncidentEndsRightThroughItsFaultsAndUpdates(t *testing.T) {
 	near := Means{Computer: Computer{Cores: 2, Memory: 4 << 30}, Link: link.Shape{Mbit: 1000, RoundTrip: time.Millisecond}}
 	r, err := RunIncident(t.Context(), IncidentOptions{
 		Dir: h.Dir, Log: h.Log, Binary: h.Binary, Replicas: 1, Operator: near, Member: near, Trustees: [3]Means{near, near, near},
-		Board: &BoardOptions{Sittings: 2, Sitter: near, Updates: 20, Spare: &near},
+		Board: &BoardOptions{Sittings: 2, Sitter: near, Updates: 20, Spare: &near}, Crowd: CrowdOptions{Members: 4, Updates: 20},
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -81,6 +81,9 @@ func TestTheBoardsIncidentEndsRightThroughItsFaultsAndUpdates(t *testing.T) {
 	}
 	if len(r.HistoryEvents) != 2 || slices.Min(r.HistoryEvents) < 2 {
 		t.Errorf("the members' histories had %v events", r.HistoryEvents)
+	}
+	if c := r.Crowd; c.Members != 4 || c.Unfinished > 0 || c.Typical.Changes == 0 || c.Typical.Pulled == 0 {
+		t.Errorf("the members did not all list their changes: %+v", *c)
 	}
 	for _, row := range r.Timesheet {
 		sum := row.Computing + row.Transferring + row.OnDisk
