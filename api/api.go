@@ -20,6 +20,7 @@ const (
 	PathFence       = "/v1/fence"       // GET ?epoch=: a trust.Fence
 	PathEntry       = "/v1/entry"       // GET ?index=&min=: an Entry
 	PathHistory     = "/v1/history"     // GET ?q=&before=&limit=&min=: a history.Page
+	PathExcerpt     = "/v1/excerpt"     // POST ?min=: all that concerns some holders or numbers, as docs/spec/answers.md specifies
 	PathSubmit      = "/v1/submit"      // POST a SubmitRequest: a SubmitReply
 	PathEnquire     = "/v1/enquire"     // POST a SubmitRequest: a SubmitReply, and nothing is logged
 	PathDocument    = "/v1/document"    // POST a DocumentRequest: the document

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -21,11 +22,12 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive/excerpt"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/internal/store/basestore/basetest"
@@ -284,24 +286,31 @@ func TestAListThatLacksAnEntryIsCompletedOrFails(t *testing.T) {
 	}
 }
 
-// rewriting returns a replica that takes its binary pages from another, whatever its checkpoint, and edits them.
-func (s *scene) rewriting(from string, edit func(*history.Page)) string {
+// rewriting returns a replica that takes its excerpts of a tree from another, whatever its checkpoint, and edits each part into some.
+func (s *scene) rewriting(from string, size uint64, edit func(excerpt.Part) []excerpt.Part) string {
+	root, err := merkle.Root(s.mirror, size)
+	logtest.Must(s.t, err)
 	return proxy(s.t, s.replica(), func(w http.ResponseWriter, r *http.Request) bool {
-		query := r.URL.Query()
-		if query.Del("min"); r.URL.Path != api.PathHistory || query.Get("format") != "binary" {
+		if r.URL.Path != api.PathExcerpt {
 			return false
 		}
-		reply, err := http.Get(from + api.PathHistory + "?" + query.Encode()) //nolint:noctx // It is on loopback.
+		body, _ := io.ReadAll(r.Body)
+		reply, err := fetch.Post(r.Context(), http.DefaultClient, from+api.PathExcerpt, bytes.NewReader(body))
 		if err != nil {
+			s.t.Error(err)
 			return true
 		}
-		defer reply.Body.Close()
-		body, _ := io.ReadAll(reply.Body)
-		if page, err := history.ParseBinary(body); err == nil {
-			edit(page)
-			_, _ = w.Write(page.Binary())
+		defer reply.Close()
+		for {
+			part, err := excerpt.ReadPart(reply, checkpoint.Tree{Size: size, Root: root})
+			if err != nil {
+				return true
+			}
+			for _, p := range edit(part) {
+				b, _ := p.Append(nil, s.mirror, size)
+				_, _ = w.Write(b)
+			}
 		}
-		return true
 	})
 }
 
@@ -326,12 +335,18 @@ func TestNoOtherEntryMakesUpForOneThatIsLeftOut(t *testing.T) {
 	s.wantAsWhole(s.alice, 1, size, s.replica())
 
 	honest := s.replica()
+	edit := func(edit func(*excerpt.Part)) func(excerpt.Part) []excerpt.Part {
+		return func(p excerpt.Part) []excerpt.Part { edit(&p); return []excerpt.Part{p} }
+	}
 	for name, replica := range map[string]string{
-		"lost or unknown": s.rewriting(before, func(*history.Page) {}),
-		"twice":           s.rewriting(honest, func(p *history.Page) { p.Entries[1] = p.Entries[0] }),
-		"moved":           s.rewriting(honest, func(p *history.Page) { p.Entries[1].Index++ }),
-		"altered":         s.rewriting(honest, func(p *history.Page) { p.Entries[1].Entry[len(p.Entries[1].Entry)-1]++ }),
-		"endless":         s.rewriting(honest, func(p *history.Page) { *p = history.Page{Next: size} }),
+		"lost or unknown": s.rewriting(before, size, edit(func(*excerpt.Part) {})),
+		"twice": s.rewriting(honest, size, func(p excerpt.Part) []excerpt.Part {
+			p.Entries = p.Entries[:1]
+			return slices.Repeat([]excerpt.Part{p}, 3)
+		}),
+		"moved":   s.rewriting(honest, size, edit(func(p *excerpt.Part) { p.Entries[1].Index++ })),
+		"altered": s.rewriting(honest, size, edit(func(p *excerpt.Part) { p.Entries[1].Bytes[len(p.Entries[1].Bytes)-1]++ })),
+		"endless": s.rewriting(honest, size, func(excerpt.Part) []excerpt.Part { return nil }),
 	} {
 		if got := s.wantAsWhole(s.alice, 1, 0, replica); !strings.Contains(got.warnings, "the replicas gave") {
 			t.Errorf("%s: it warned %q", name, got.warnings)
@@ -343,7 +358,7 @@ func TestABusyReplicaIsAskedAgain(t *testing.T) {
 	s, _, _, size := sold(t)
 	var asked atomic.Int64
 	s.wantAsWhole(s.alice, 1, size, proxy(t, s.replica(), func(w http.ResponseWriter, r *http.Request) bool {
-		isBusy := r.URL.Path == api.PathHistory && asked.Add(1) == 1
+		isBusy := r.URL.Path == api.PathExcerpt && asked.Add(1) == 1
 		if isBusy {
 			w.WriteHeader(http.StatusTooManyRequests)
 		}

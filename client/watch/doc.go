@@ -53,8 +53,8 @@
 //
 // A first watch, `--relist` and `--from 0` take your past from the newest base (docs/spec/bases.md) that a quorum
 // of trustees vouched for, and name them on standard error (`base` under `--json`). The base counts the entries
-// that name you, and lists every invalid change, so no replica or mirror can leave one out. That takes about 1 kB
-// for each of your entries, and 100 to 200 bytes for each entry after the base. Most mirrors must answer, or the
+// that name you, and lists every invalid change, so no replica or mirror can leave one out. That takes 200 to 1,000
+// bytes for each of your entries, and about 100 for each entry after the base. Most mirrors must answer, or the
 // watch may read the whole log.
 //
 // Only the replicas list these, and the watch says `NOT PROVEN` where any could matter:
@@ -65,7 +65,7 @@
 //   - `unproven_junk`: Changes that the rules of their day did not know, which have no effect
 //
 // `--whole-log` proves all, and believes no trustee. The whole log is also read if there is no base, if the
-// replicas give too few entries, if yours exceed 256 MiB or a twelfth of the log, and for `POOL --from 0`. Events
+// replicas give too few entries, if yours exceed 16 million or a third of the log, and for `POOL --from 0`. Events
 // wait until your contacts have been checked, and none is lost meanwhile.
 //
 // # Positions

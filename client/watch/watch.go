@@ -279,10 +279,10 @@ func (w *watcher) readTo(ctx context.Context, head *trust.Verified) error {
 		if err != nil {
 			return err
 		}
-		for _, e := range entries {
-			epochs, read := line.epochsAt(e.Index), e.Read()
+		for e := range feed.ReadAll(entries) {
+			epochs := line.epochsAt(e.Index)
 			for _, m := range w.members {
-				if err := m.take(epochs, read, recall, tell); err != nil {
+				if err := m.take(epochs, e, recall, tell); err != nil {
 					return err
 				}
 			}

@@ -46,7 +46,16 @@ func Refusal(resp *http.Response) error {
 
 // Open returns the body of a reply of 200 to a GET.
 func Open(ctx context.Context, client *http.Client, url string) (io.ReadCloser, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	return send(ctx, client, http.MethodGet, url, nil)
+}
+
+// Post is Open for a question that needs a body.
+func Post(ctx context.Context, client *http.Client, url string, body io.Reader) (io.ReadCloser, error) {
+	return send(ctx, client, http.MethodPost, url, body)
+}
+
+func send(ctx context.Context, client *http.Client, method, url string, body io.Reader) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
 		return nil, err
 	}

@@ -23,8 +23,8 @@ type Hash = tlog.Hash
 // ErrHole reports a node or entry inside a hole. No copy can supply it.
 var ErrHole = errors.New("lies in a range that a recovery gave up")
 
-// LeafPrefix precedes an entry in its hash.
-const LeafPrefix = "\x00"
+// LeafPrefix precedes an entry in its hash, and NodePrefix two children in their parent's.
+const LeafPrefix, NodePrefix = "\x00", "\x01"
 
 // Leaf returns the hash of an entry.
 func Leaf(entry []byte) Hash {
@@ -198,23 +198,6 @@ func (e *Edge) Root() Hash {
 		h = Node(e.nodes[bits.TrailingZeros64(rest)], h)
 	}
 	return h
-}
-
-// Includes reports whether an inclusion proof puts a leaf in the edge's tree. The proof may be for any tree that
-// extends this one, since all of those have the complete subtree that the leaf is in.
-func (e *Edge) Includes(index uint64, leaf Hash, proof []Hash) bool {
-	level := bits.Len64(index^e.size) - 1
-	if index >= e.size || len(proof) < level {
-		return false
-	}
-	for i, sibling := range proof[:level] {
-		if index>>i&1 == 0 {
-			leaf = Node(leaf, sibling)
-		} else {
-			leaf = Node(sibling, leaf)
-		}
-	}
-	return leaf == e.nodes[level]
 }
 
 // EdgeHashes returns the hashes of the complete subtrees that make up the first size entries of t, largest first.

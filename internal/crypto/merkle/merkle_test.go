@@ -148,22 +148,3 @@ func TestLongRunsHashAsSingleEntriesDo(t *testing.T) {
 		}
 	}
 }
-
-func TestAnEdgeTakesTheProofsOfEveryLongerTreeAndNoOthers(t *testing.T) {
-	entries := logtest.Mixed(1, 21)
-	tree := pyramid(entries, nil)
-	for size := uint64(0); size <= 21; size++ {
-		edge, err := merkle.EdgeOf(tree, 0, size)
-		logtest.Must(t, err)
-		for longer := max(size, 1); longer <= 21; longer++ {
-			for i := range longer {
-				proof, err := merkle.ProveInclusion(tree, i, longer)
-				logtest.Must(t, err)
-				leaf := merkle.Leaf(entries[i])
-				if edge.Includes(i, leaf, proof) != (i < size) || edge.Includes(i^1, leaf, proof) || edge.Includes(i, merkle.Hash{1}, proof) {
-					t.Fatalf("entry %d of %d, with a proof in %d", i, size, longer)
-				}
-			}
-		}
-	}
-}

@@ -126,6 +126,7 @@ func New(backend Backend, config Config) *Server {
 		api.PathFence:       {fasthttp.MethodGet, s.fence},
 		api.PathEntry:       {fasthttp.MethodGet, s.entry},
 		api.PathHistory:     {fasthttp.MethodGet, s.history},
+		api.PathExcerpt:     {fasthttp.MethodPost, s.excerpt},
 		api.PathRounds:      {fasthttp.MethodGet, s.rounds},
 		api.PathSubmit:      {fasthttp.MethodPost, s.submit},
 		api.PathEnquire:     {fasthttp.MethodPost, s.enquire},

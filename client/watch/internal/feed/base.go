@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/internal/base/fetch"
-	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -32,7 +31,6 @@ var errUnsupplied = errors.New("no mirror supplied it")
 type base struct {
 	*bases.Base
 	signed  trust.SignedBase
-	edge    merkle.Edge
 	counts  bases.Counts
 	mirrors *baseMirrors
 }
@@ -101,7 +99,7 @@ func (f *Feed) openBase(ctx context.Context, signed trust.SignedBase, head *trus
 	if _, _, err := f.Read(ctx, filter.Sieve{}, b.Tree.Size, b.Tree.Size, head); err != nil {
 		return nil, err
 	}
-	if b.edge = *f.reader.edge; b.edge.Size() != b.Tree.Size || b.edge.Root() != b.Tree.Root {
+	if edge := f.reader.edge; edge.Size() != b.Tree.Size || edge.Root() != b.Tree.Root {
 		return nil, errors.New("it is of a history that the cosigned checkpoint does not contain")
 	}
 	if b.counts, err = b.ReadCounts(ctx, b.mirrors.piece); err != nil {

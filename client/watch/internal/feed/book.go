@@ -76,7 +76,7 @@ type matches struct {
 func (b *book) find(ctx context.Context, q setaside.Question) (found matches, err error) {
 	client, record := b.feed.reader.http, b.record
 	if b.index == nil && !record.VerdictIndex.IsZero() {
-		found, err = race(ctx, b.feed, b.nodes(), b.what(), func(ctx context.Context, node string) (m matches, err error) {
+		found, err = race(ctx, b.feed, b.nodes(), b.what(), answerBytes, func(ctx context.Context, node string) (m matches, err error) {
 			proof, err := get(ctx, client, node+q.Target(record.Epoch), maxProofBytes)
 			if err == nil {
 				m.indexes, m.more, err = verdictindex.Verify(record.VerdictIndex, q.Query(), proof)
@@ -99,7 +99,7 @@ func (b *book) download(ctx context.Context) (err error) {
 		return nil
 	}
 	root, entries := b.record.QuarantineRoot, b.record.Head.Size
-	b.verdicts, err = race(ctx, b.feed, b.nodes(), b.what(), func(ctx context.Context, node string) (*verdict.Store, error) {
+	b.verdicts, err = race(ctx, b.feed, b.nodes(), b.what(), answerBytes, func(ctx context.Context, node string) (*verdict.Store, error) {
 		list, unread := archive.FindQuarantine(ctx, []string{node}, root, entries, "")
 		if list == nil {
 			return nil, errors.Join(errors.New("it does not show the recovery's verdicts"), unread[node])
@@ -117,7 +117,7 @@ func (b *book) makeIndex(ctx context.Context) (err error) {
 		return err
 	}
 	from, whole := b.feed.reader, setaside.Book{Record: b.record, Verdicts: b.verdicts}
-	b.index, err = race(ctx, b.feed, b.feed.Mirrors(), b.what(), func(ctx context.Context, mirror string) (*verdictindex.Index, error) {
+	b.index, err = race(ctx, b.feed, b.feed.Mirrors(), b.what(), answerBytes, func(ctx context.Context, mirror string) (*verdictindex.Index, error) {
 		log, err := from.dial(ctx, mirror)
 		if err != nil {
 			return nil, err
@@ -132,7 +132,7 @@ func (b *book) items(ctx context.Context, indexes []uint64) (items []history.Ite
 	indexes = indexes[:min(len(indexes), setaside.MaxEntries)]
 	from, chain := b.feed.reader, b.feed.Chain().UpTo(b.record.Epoch)
 	if !b.unshown {
-		items, err = race(ctx, b.feed, b.nodes(), b.what(), func(ctx context.Context, node string) ([]history.Item, error) {
+		items, err = race(ctx, b.feed, b.nodes(), b.what(), answerBytes, func(ctx context.Context, node string) ([]history.Item, error) {
 			reply, err := get(ctx, from.http, node+setaside.EntriesTarget(chain.Current().Number, indexes), history.MaxReplyBytes)
 			if err != nil {
 				return nil, err
@@ -152,7 +152,7 @@ func (b *book) items(ctx context.Context, indexes []uint64) (items []history.Ite
 	}
 	b.unshown = true
 	whole := setaside.Book{Record: b.record, Verdicts: b.verdicts}
-	return race(ctx, b.feed, b.feed.Mirrors(), b.what(), func(ctx context.Context, mirror string) ([]history.Item, error) {
+	return race(ctx, b.feed, b.feed.Mirrors(), b.what(), answerBytes, func(ctx context.Context, mirror string) ([]history.Item, error) {
 		log, err := from.dial(ctx, mirror)
 		if err != nil {
 			return nil, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"meridian.example/cadastre/bases"
@@ -12,25 +11,21 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/registry/signers"
+	"meridian.example/cadastre/internal/store/archive/excerpt"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
-const (
-	// mostExtracted bounds an extract's memory. Each entry counts entryOverhead besides its bytes.
-	mostExtracted, entryOverhead = 256 << 20, 160
-	// With its proof an entry takes as many bytes as provenCost do in the log. Up to fewEntries, that hardly matters.
-	provenCost, fewEntries = 12, 8192
-)
-
-var errTooMany = errors.New("so many entries concern the holders that the log itself is the better way to them")
+// With its proof an entry takes as many bytes as provenCost do in the log. Up to fewEntries, that hardly matters.
+const provenCost, fewEntries = 3, 8192
 
 // An Interest says which of a base's entries a reader needs: those that name a holder, and others' at the numbers that it watches.
 type Interest struct {
 	Holder entry.HolderID
-	// Follow returns a function that is shown each entry which names the holder, in order, and returns the numbers watched after it.
+	// Follow returns a function that is shown each entry which names the holder, in order, but for changes to records. It returns the numbers watched after it.
 	Follow func() func(Entry) filter.Numbers
 	// First and End bound the entries in which others' valid changes matter.
 	First, End uint64
@@ -52,22 +47,34 @@ type Basis struct {
 
 // An extract stands in for the first entries of the log. It has all that some holders' filters could take of them.
 type extract struct {
-	size    uint64
-	entries []Entry
+	size uint64
+	*shelf
 }
 
 // read is Feed.Read, for a first entry that the extract has.
-func (x *extract) read(sieve filter.Sieve, first, end uint64) (kept []Entry, next uint64) {
+func (x *extract) read(sieve filter.Sieve, first, end uint64) (kept []Entry, next uint64, _ error) {
 	next, sieve = min(end, x.size), sieve.Clone()
-	from, _ := slices.BinarySearchFunc(x.entries, Entry{Index: first}, Entry.compare)
-	to, _ := slices.BinarySearchFunc(x.entries, Entry{Index: next}, Entry.compare)
-	describer := sieve.Describer()
-	for _, e := range x.entries[from:to] {
+	describer, size := sieve.Describer(), 0
+	for i, _ := x.find(first); i < x.sorted && x.places[i].index < next; i++ {
+		if size >= mostKept {
+			return kept, x.places[i].index, nil
+		}
+		e, err := x.get(i)
+		if err != nil {
+			return nil, first, err
+		}
 		if about := describer.Describe(e.Bytes); sieve.Keeps(&about) {
-			kept = append(kept, e)
+			kept, size = append(kept, e), size+len(e.Bytes)
 		}
 	}
-	return kept, next
+	return kept, next, nil
+}
+
+func (f *Feed) dropExtract() {
+	if f.extract != nil {
+		f.extract.close()
+		f.extract = nil
+	}
 }
 
 // Abridge has a new feed take the first entries of the log from the count and the carry of a base, and the replicas' indexes.
@@ -77,13 +84,15 @@ func (f *Feed) Abridge(ctx context.Context, vouched []trust.SignedBase, interest
 	for _, signed := range vouched {
 		b, err := f.openBase(ctx, signed, head)
 		if err == nil {
-			x := &extractor{feed: f, base: b, entries: map[uint64]Entry{}, verdicts: map[uint64]*verdict.Verdict{}}
-			x.indexes = indexes{http: f.reader.http, edge: &b.edge, least: head.Number}.at(tidy(f.config.Client.Replicas())...)
+			x := &extractor{feed: f, base: b, named: map[entry.HolderID]*naming{}, verdicts: map[uint64]*verdict.Verdict{}}
+			x.shelf = &shelf{dir: f.config.Client.Dir(), carried: map[uint64][]sig.PublicKey{}}
+			x.indexes = indexes{http: f.reader.http, tree: b.Tree, least: head.Number}.at(tidy(f.config.Client.Replicas())...)
 			var found []Basis
 			if found, err = x.extract(ctx, interests); err == nil {
-				f.extract = &extract{b.Tree.Size, slices.SortedFunc(maps.Values(x.entries), Entry.compare)}
+				f.extract = &extract{b.Tree.Size, x.shelf}
 				return found, nil
 			}
+			x.shelf.close()
 		}
 		failures = errors.Join(failures, fmt.Errorf("the base of %d entries: %w", signed.Size, err))
 		if b != nil && !errors.Is(err, errUnsupplied) || ctx.Err() != nil { // An older base would need the same of the replicas.
@@ -98,11 +107,19 @@ type extractor struct {
 	feed    *Feed
 	base    *base
 	indexes *indexes
-	entries map[uint64]Entry
-	bytes   int
-	// verdicts are the carry's, on those entries.
+	shelf   *shelf
+	named   map[entry.HolderID]*naming
+	// verdicts are the carry's, on the shelf's entries.
 	verdicts map[uint64]*verdict.Verdict
 	junk     uint64
+}
+
+// A naming is the entries that name a holder.
+type naming struct {
+	// counted is how many the base counts. Of those, given have come.
+	counted, given uint64
+	// notable are all but the changes to records, which move no numbers.
+	notable []uint64
 }
 
 func (x *extractor) extract(ctx context.Context, interests []Interest) (found []Basis, err error) {
@@ -114,86 +131,111 @@ func (x *extractor) extract(ctx context.Context, interests []Interest) (found []
 			basis.Named = row.Entries
 		}
 		found, filters, counted = append(found, basis), append(filters, &filter.Filter{Holder: in.Holder}), counted+basis.Named
+		x.named[in.Holder] = &naming{counted: basis.Named}
 	}
-	if x.isTooMuch(counted, counted*2*entryOverhead) {
+	if x.isTooMany(counted) {
 		return nil, errTooMany
 	}
-	for i, in := range interests {
-		if err := x.takeNamed(ctx, in.Holder, found[i].Named); err != nil {
-			return nil, err
-		}
+	if err := x.takeNamed(ctx); err != nil {
+		return nil, err
 	}
 	if err := x.takeCarried(ctx, filter.NewSieve(filters...)); err != nil {
 		return nil, err
 	}
-	named := map[entry.HolderID][]Entry{}
-	for _, e := range slices.SortedFunc(maps.Values(x.entries), Entry.compare) {
-		for _, holder := range x.namesOf(e) {
-			named[holder] = append(named[holder], e)
-		}
-	}
+	var unnamed []excerpt.Want
 	for i, in := range interests {
-		if err := x.takeUnnamed(ctx, in, named[in.Holder], &found[i]); err != nil {
+		stretches, err := x.unnamed(ctx, in, &found[i])
+		if err != nil {
 			return nil, err
 		}
+		for _, s := range stretches {
+			unnamed = append(unnamed, excerpt.Want{Subject: history.Subject{Range: s.Numbers}, Span: excerpt.Span{First: s.First, End: s.End}})
+		}
 	}
-	return found, nil
+	defer x.shelf.sort()
+	return found, x.indexes.walk(ctx, unnamed, x.keep)
 }
 
-func (x *extractor) isTooMuch(entries, bytes uint64) bool {
-	return entries > max(fewEntries, x.base.Tree.Size/provenCost) || bytes > mostExtracted
+func (x *extractor) isTooMany(entries uint64) bool {
+	return entries > max(fewEntries, min(x.base.Tree.Size/provenCost, mostShelved))
 }
 
-// keep reports whether there is room for more. A follower may still have an entry that was given up, which is no part of the log.
-func (x *extractor) keep(e Entry) bool {
-	if _, known := x.entries[e.Index]; !known && !x.feed.isLost(e.Index) {
-		x.entries[e.Index], x.bytes = e, x.bytes+len(e.Bytes)+entryOverhead
+// isNew is false for an entry that was given up. A follower may still have one, and it is no part of the log.
+func (x *extractor) isNew(e Entry) bool { return !x.shelf.has(e.Index) && !x.feed.isLost(e.Index) }
+
+func (x *extractor) keep(e Entry) error {
+	switch {
+	case !x.isNew(e):
+		return nil
+	case x.isTooMany(uint64(len(x.shelf.places))):
+		return errTooMany
 	}
-	return !x.isTooMuch(uint64(len(x.entries)), uint64(x.bytes))
+	return x.shelf.put(e)
+}
+
+// keepNamed also counts it. An index has more than the base counts, and none of those may stand in for one that is left out.
+func (x *extractor) keepNamed(e Entry) error {
+	if !x.isNew(e) {
+		return nil
+	}
+	for _, holder := range bases.Names(e.Bytes, x.versionAt(e.Index)) {
+		if n := x.named[holder]; n != nil {
+			if code := entry.CodeOf(e.Bytes); code < entry.CodeCreateRecord || code > entry.CodeDeleteRecord {
+				n.notable = append(n.notable, e.Index)
+			}
+			n.given++
+		}
+	}
+	return x.keep(e)
+}
+
+// eachNotable shows visit a holder's notable entries, in order.
+func (x *extractor) eachNotable(holder entry.HolderID, visit func(Entry)) error {
+	slices.Sort(x.named[holder].notable)
+	for _, index := range x.named[holder].notable {
+		i, _ := x.shelf.find(index)
+		e, err := x.shelf.get(i)
+		if err != nil {
+			return err
+		}
+		visit(e)
+	}
+	return nil
 }
 
 func (x *extractor) versionAt(index uint64) uint64 {
 	return signers.EpochAt(x.feed.Chain(), index).Effect().Version
 }
 
-// namesOf returns the holders whose counts have an entry. An index has more, and none of those may stand in for one that is left out.
-func (x *extractor) namesOf(e Entry) []entry.HolderID {
-	if x.feed.isLost(e.Index) {
-		return nil
-	}
-	return bases.Names(e.Bytes, x.versionAt(e.Index))
-}
-
-// takeNamed fails unless the replicas give as many distinct entries as the base counts for the holder.
-func (x *extractor) takeNamed(ctx context.Context, holder entry.HolderID, count uint64) (failures error) {
-	named, hasRoom := map[uint64]bool{}, true
-	// An index may have entries that are not counted, before the earliest that is.
-	isDone := func() bool { return uint64(len(named)) >= count && !x.mayHaveJunk() }
-	walk := func(at *indexes) {
-		failures = errors.Join(failures, at.walk(ctx, search{history.Subject{Holder: holder}, 1, x.base.Tree.Size, count}, func(e Entry) bool {
-			if slices.Contains(x.namesOf(e), holder) {
-				named[e.Index] = true
+// takeNamed fails unless the replicas give as many distinct entries as the base counts for each holder.
+func (x *extractor) takeNamed(ctx context.Context) (failures error) {
+	wants := func(isWanted func(*naming) bool) (wants []excerpt.Want) {
+		for holder, n := range x.named {
+			if isWanted(n) {
+				wants = append(wants, excerpt.Want{Subject: history.Subject{Holder: holder}, Span: excerpt.Span{First: 1, End: x.base.Tree.Size}})
 			}
-			hasRoom = x.keep(e)
-			return hasRoom && !isDone()
-		}))
+		}
+		return wants
 	}
-	if !isDone() {
-		walk(x.indexes)
+	var refused error
+	walk := func(at *indexes, isWanted func(*naming) bool) {
+		failures = errors.Join(failures, at.walk(ctx, wants(isWanted), func(e Entry) error { refused = x.keepNamed(e); return refused }))
+		x.shelf.sort()
 	}
+	isShort := func(n *naming) bool { return n.given < n.counted }
+	walk(x.indexes, func(n *naming) bool { return isShort(n) || x.mayHaveJunk() }) // An index may have entries that are not counted.
 	// Any of those that took part may have left one out, so each is asked alone. Those that fall short are asked no more.
-	for hasRoom && uint64(len(named)) < count && len(x.indexes.replicas) > 0 {
-		if walk(x.indexes.at(x.indexes.replicas[0])); uint64(len(named)) < count {
+	for refused == nil && len(wants(isShort)) > 0 && len(x.indexes.replicas) > 0 {
+		if walk(x.indexes.at(x.indexes.replicas[0]), isShort); len(wants(isShort)) > 0 {
 			x.indexes.replicas = x.indexes.replicas[1:]
 		}
 	}
-	switch {
-	case !hasRoom:
-		return errTooMany
-	case uint64(len(named)) != count && count > 0: // a holder that does not exist has no count
-		return errors.Join(fmt.Errorf("the trustees count %d entries that name holder %s, and the replicas gave %d", count, holder.Short(), len(named)), failures)
+	for holder, n := range x.named {
+		if refused == nil && n.given != n.counted && n.counted > 0 { // a holder that does not exist has no count
+			return errors.Join(fmt.Errorf("the trustees count %d entries that name holder %s, and the replicas gave %d", n.counted, holder.Short(), n.given), failures)
+		}
 	}
-	return nil
+	return refused
 }
 
 // mayHaveJunk reports whether the base has an epoch whose rules lack an operation.
@@ -206,21 +248,23 @@ func (x *extractor) takeCarried(ctx context.Context, sieve filter.Sieve) error {
 		about := describer.Describe(logged)
 		return sieve.Keeps(&about)
 	}
-	for _, e := range x.entries {
-		keeps(e.Bytes) // which widens the sieve
+	for holder := range x.named {
+		if err := x.eachNotable(holder, func(e Entry) { keeps(e.Bytes) }); err != nil { // which widens the sieve
+			return err
+		}
 	}
+	defer x.shelf.sort()
 	_, err := x.base.ReadCarry(ctx, x.base.mirrors.piece, func(it *bases.Item) error {
-		switch _, isNamed := x.entries[it.Index]; {
+		switch {
 		case it.Verdict == nil || x.feed.isLost(it.Index):
-		case isNamed:
+		case x.shelf.has(it.Index):
 			x.verdicts[it.Index] = it.Verdict
 		case it.Change == nil && x.versionAt(it.Index) < rules.Version:
 			x.junk++
 		case it.Change != nil:
 			if logged := it.Change.Bytes(); keeps(logged) {
-				if x.verdicts[it.Index] = it.Verdict; !x.keep(Entry{Index: it.Index, Bytes: logged, carried: true, signers: it.Signers}) {
-					return errTooMany
-				}
+				x.verdicts[it.Index] = it.Verdict
+				return x.keepNamed(Entry{Index: it.Index, Bytes: logged, carried: true, signers: it.Signers})
 			}
 		}
 		return nil
@@ -228,11 +272,11 @@ func (x *extractor) takeCarried(ctx context.Context, sieve filter.Sieve) error {
 	return err
 }
 
-// takeUnnamed adds what no count covers, and says in basis where that is. named are the entries that name the holder, in order.
-func (x *extractor) takeUnnamed(ctx context.Context, in Interest, named []Entry, basis *Basis) error {
+// unnamed returns where to look for what no count covers, and says so in basis.
+func (x *extractor) unnamed(ctx context.Context, in Interest, basis *Basis) ([]Stretch, error) {
 	t, follow := tenure{holder: in.Holder}, in.Follow()
-	for _, e := range named {
-		t.take(e, x.verdicts[e.Index], follow(e))
+	if err := x.eachNotable(in.Holder, func(e Entry) { t.take(e, x.verdicts[e.Index], follow(e)) }); err != nil {
+		return nil, err
 	}
 	basis.Unproven, basis.Junk = t.stretches(in.First, min(in.End, x.base.Tree.Size)), x.junk
 	stretches := slices.Clone(basis.Unproven)
@@ -240,26 +284,13 @@ func (x *extractor) takeUnnamed(ctx context.Context, in Interest, named []Entry,
 	if basis.Assignments = in.Assignments && len(t.imported) > 0; basis.Assignments {
 		end, err := x.afterImport(ctx, t.lastImport)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, r := range t.imported {
 			stretches = append(stretches, Stretch{r, 1, end})
 		}
 	}
-	for _, s := range stretches {
-		hasRoom := true
-		err := x.indexes.walk(ctx, search{subject: history.Subject{Range: s.Numbers}, first: s.First, end: s.End}, func(e Entry) bool {
-			hasRoom = x.keep(e)
-			return hasRoom
-		})
-		if err != nil {
-			return err
-		}
-		if !hasRoom {
-			return errTooMany
-		}
-	}
-	return nil
+	return stretches, nil
 }
 
 // afterImport returns an entry past the import that has this chunk, so that a search of that need not cross the whole log.

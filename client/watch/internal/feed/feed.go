@@ -80,11 +80,15 @@ func New(config Config) *Feed {
 		f.required, f.cosigned, chain = head.Verified, head.Time, chain.UpTo(head.Number.Epoch)
 	}
 	f.reader = reader{chain: chain, http: direct.New(direct.Options{TLS: config.TLS, IdlePerHost: tiles.Parallel})}
+	f.reader.http.Transport = metered{f.reader.http.Transport}
 	return f
 }
 
-// Close closes idle connections.
-func (f *Feed) Close() { f.reader.http.CloseIdleConnections() }
+// Close closes idle connections, and frees any extract.
+func (f *Feed) Close() {
+	f.reader.http.CloseIdleConnections()
+	f.dropExtract()
+}
 
 // Chain is the epochs that the feed has followed. Only Checkpoints moves it on.
 func (f *Feed) Chain() *trust.Chain { return f.reader.chain }
@@ -167,7 +171,8 @@ func (f *Feed) isLater(o offer) bool {
 
 func (f *Feed) follow(o offer) {
 	if slices.ContainsFunc(o.chain.Records(f.Chain().Current().Number), (*trust.Record).GivesUp) {
-		f.reader.edge, f.extract, f.required = nil, nil, o.head // the branch read so far may be gone
+		f.reader.edge, f.required = nil, o.head // the branch read so far may be gone
+		f.dropExtract()
 	}
 	f.reader.chain = o.chain
 }
@@ -176,10 +181,9 @@ func (f *Feed) follow(o offer) {
 // fails unless what it read is in the checkpoint's tree, and so is all that it had read before, if that ended at first.
 func (f *Feed) Read(ctx context.Context, sieve filter.Sieve, first, end uint64, head *trust.Verified) (kept []Entry, next uint64, err error) {
 	if f.extract != nil && first < f.extract.size {
-		kept, next = f.extract.read(sieve, first, end)
-		return kept, next, nil
+		return f.extract.read(sieve, first, end)
 	}
-	if f.extract = nil; first != f.reader.next {
+	if f.dropExtract(); first != f.reader.next {
 		f.reader.next, f.reader.edge = first, nil
 	}
 	if f.reader.edge == nil || first < end || head.Tree != f.proven {
@@ -188,7 +192,8 @@ func (f *Feed) Read(ctx context.Context, sieve filter.Sieve, first, end uint64, 
 			kept   []Entry
 		}
 		from, stop := f.reader, min(end, (first/batchSize+1)*batchSize)
-		won, err := race(ctx, f, f.Mirrors(), fmt.Sprintf("the entries up to %d", stop), func(ctx context.Context, mirror string) (r reading, err error) {
+		worth := readingBytes + (stop-min(first, stop))*entryBytes
+		won, err := race(ctx, f, f.Mirrors(), fmt.Sprintf("the entries up to %d", stop), worth, func(ctx context.Context, mirror string) (r reading, err error) {
 			r.reader = from
 			r.kept, err = r.reader.read(ctx, mirror, sieve.Clone(), stop, head.Tree)
 			return r, err

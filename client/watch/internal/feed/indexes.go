@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,29 +10,36 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/client/watch/internal/filter"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/base/sleep"
-	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive/excerpt"
+	"meridian.example/cadastre/number"
 )
 
 const (
-	// pageSlack is how long a replica may be silent.
-	pageSlack = 10 * time.Second
-	// A replica is left once it has wasted answerWithin. It is allowed these for each entry that it gave or passed over.
-	perEntryGiven, perEntryPassed = 20 * time.Millisecond, time.Microsecond
-	// perFailure counts against one that fails, and does not just say that it is busy.
-	perFailure = answerWithin / 3
-	// leastPause follows either.
-	leastPause = 100 * time.Millisecond
-	// firstPage is how many entries are asked for at first. It doubles, so a search that ends mid-history fetches few beyond its end.
-	firstPage = 8
+	// A replica is allowed these for each entry that it gives, and for each of the log. The whole log would take a slow link ten times as long.
+	perEntryGiven, perEntryOfLog = 2 * time.Millisecond, 4 * time.Microsecond
+	// Once a reply is turnSlack behind that pace, the next replica goes on. One is left when it is answerWithin behind in all.
+	turnSlack = 30 * time.Second
+	// silence is how long a replica may send nothing at all.
+	silence = 10 * time.Second
+	// mostFailures is how often one may fail, other than by being busy or slow.
+	mostFailures = 3
+	// The pause after a reply that ended early doubles between these.
+	leastPause, mostPause = 200 * time.Millisecond, 10 * time.Second
+)
+
+var (
+	errSlow = errors.New("it is too slow, or still fetching the log")
+	errOld  = errors.New("it gives no excerpts, and may be of release 0.16.0 or earlier")
 )
 
 // indexes are the replicas' indexes of a base's entries. Each entry that they give is proven, and any may be left out.
@@ -39,17 +48,9 @@ type indexes struct {
 	// replicas are those that have not failed. The first is asked.
 	replicas []string
 	failures error
-	edge     *merkle.Edge
+	tree     checkpoint.Tree
 	// least is a checkpoint that has the base, so that an honest replica which lags says so.
 	least checkpoint.Number
-}
-
-// A search is for the entries about a subject, from First to before End.
-type search struct {
-	subject    history.Subject
-	first, end uint64
-	// expected is how many there may well be.
-	expected uint64
 }
 
 // at returns the same indexes, at some replicas only. Many members start at once after a recovery, so each takes another first.
@@ -59,66 +60,126 @@ func (x indexes) at(replicas ...string) *indexes {
 	return &x
 }
 
-// walk gives take what a search finds, the newest first, until that returns false. Where a replica fails, the next goes on.
-func (x *indexes) walk(ctx context.Context, s search, take func(Entry) bool) error {
-	limit := min(max(s.expected, firstPage), history.MaxLimit)
-	wasted := map[string]time.Duration{}
-	for s.end > s.first {
-		if len(x.replicas) == 0 {
-			return errors.Join(fmt.Errorf("no replica gave the history of %s", s.subject), x.failures)
-		}
-		replica, began := x.replicas[0], time.Now()
-		page, err := x.page(ctx, replica, s, limit)
-		if err != nil {
-			if status := fetch.StatusOf(err); status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable {
-				wasted[replica] += perFailure
-			}
-			if x.replicas = append(x.replicas[1:], replica); !sleep.For(ctx, leastPause+rand.N(4*leastPause)) {
-				return ctx.Err()
-			}
-		} else {
-			for _, l := range page.Entries {
-				if l.Index >= s.first && !take(Entry{Index: l.Index, Bytes: slices.Clone(l.Entry)}) {
-					return nil
-				}
-			}
-			wasted[replica] -= time.Duration(len(page.Entries))*perEntryGiven + time.Duration(s.end-page.Next)*perEntryPassed
-			if s.end = page.Next; uint64(len(page.Entries)) == limit {
-				limit = min(2*limit, history.MaxLimit)
-			}
-		}
-		if wasted[replica] += time.Since(began); wasted[replica] > answerWithin {
-			x.replicas = slices.DeleteFunc(x.replicas, func(url string) bool { return url == replica })
-			x.failures = errors.Join(x.failures, fmt.Errorf("%s: %w", replica, cmp.Or(err, errors.New("it is too slow"))))
+// walk gives take the wanted entries in no order, until that fails.
+func (x *indexes) walk(ctx context.Context, wants []excerpt.Want, take func(Entry) error) error {
+	wants = slices.DeleteFunc(slices.Clone(wants), excerpt.Want.IsEmpty)
+	for some := range slices.Chunk(wants, excerpt.MaxWants) {
+		if err := x.finish(ctx, newSearch(x.tree.Size, some, take)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// page returns one whose entries are in order, about the subject, and in the base's tree.
-func (x *indexes) page(ctx context.Context, replica string, s search, limit uint64) (*history.Page, error) {
-	ctx, arrived, cancel := fetch.AtFairRate(pageSlack)(ctx)
+// A search is one request, of which each reply leaves less.
+type search struct {
+	excerpt.Request
+	holders map[entry.HolderID]bool
+	numbers filter.Numbers
+	scanner history.Scanner
+	take    func(Entry) error
+	// given counts the entries so far, and refused is the failure of take.
+	given   uint64
+	refused error
+}
+
+func newSearch(size uint64, wants []excerpt.Want, take func(Entry) error) *search {
+	s := &search{Request: excerpt.Request{Size: size, Wants: wants}, holders: map[entry.HolderID]bool{}, take: take}
+	all := wants[0].Span
+	for _, w := range wants {
+		if all.First, all.End = min(all.First, w.First), max(all.End, w.End); w.Subject.Range.Valid() {
+			s.numbers = append(s.numbers, w.Subject.Range)
+		} else {
+			s.holders[w.Subject.Holder] = true
+		}
+	}
+	s.Left, s.numbers = excerpt.Left{all}, number.Union(s.numbers...)
+	return s
+}
+
+// finish has the next replica go on wherever one fails or drags.
+func (x *indexes) finish(ctx context.Context, s *search) error {
+	wasted, failures := map[string]time.Duration{}, map[string]int{}
+	for pause := leastPause; len(x.replicas) > 0; pause = min(2*pause, mostPause) {
+		replica, began, given := x.replicas[0], time.Now(), s.given
+		err := x.ask(ctx, replica, s)
+		if s.refused != nil || len(s.Left) == 0 || ctx.Err() != nil {
+			return cmp.Or(s.refused, ctx.Err())
+		}
+		if s.given > given {
+			pause = leastPause
+		}
+		wait := pause/2 + rand.N(pause)
+		wasted[replica] += time.Since(began) + wait - time.Duration(s.given-given)*perEntryGiven
+		if status := fetch.StatusOf(err); !errors.Is(err, errSlow) && status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable {
+			failures[replica]++
+		}
+		if x.replicas = x.replicas[1:]; failures[replica] < mostFailures && wasted[replica] < answerWithin+time.Duration(s.Size)*perEntryOfLog {
+			x.replicas = append(x.replicas, replica)
+		} else {
+			x.failures = errors.Join(x.failures, fmt.Errorf("%s: %w", replica, err))
+		}
+		if len(x.replicas) > 0 && !sleep.For(ctx, wait) {
+			return ctx.Err()
+		}
+	}
+	return errors.Join(fmt.Errorf("no replica gave the history of %s", s.Wants[0].Subject), x.failures)
+}
+
+// ask takes one reply, for as long as that keeps pace.
+func (x *indexes) ask(ctx context.Context, replica string, s *search) (err error) {
+	ctx, arrived, cancel := fetch.WhileArriving(silence)(ctx)
 	defer cancel()
-	body, err := fetch.Open(ctx, x.http, fmt.Sprintf("%s%s?q=%s&before=%d&limit=%d&min=%s&format=binary",
-		replica, api.PathHistory, url.QueryEscape(s.subject.String()), s.end, limit, x.least))
-	if err != nil {
-		return nil, err
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	defer func() { err = cmp.Or(context.Cause(ctx), err) }()
+	due := time.Now().Add(turnSlack)
+	late := time.AfterFunc(turnSlack, func() { stop(errSlow) })
+	defer late.Stop()
+
+	body, err := fetch.Post(ctx, x.http, fmt.Sprintf("%s%s?min=%s", replica, api.PathExcerpt, x.least), bytes.NewReader(s.Bytes()))
+	if fetch.IsAbsent(err) {
+		return errOld
+	} else if err != nil {
+		return err
 	}
 	defer body.Close()
-	reply, err := io.ReadAll(io.LimitReader(io.TeeReader(body, arrived), history.MaxBinaryBytes))
-	if err != nil {
-		return nil, err
-	}
-	page, err := history.ParseBinary(reply)
-	if err != nil || page.Next >= s.end {
-		return nil, errors.New("its reply is no such page of a history, and it may be of release 0.15.0 or earlier")
-	}
-	var scanner history.Scanner
-	for _, l := range page.Entries {
-		if l.Index >= s.end || l.Index < page.Next || !x.edge.Includes(l.Index, merkle.Leaf(l.Entry), l.Proof) || !scanner.Concerns(l.Entry, s.subject) {
-			return nil, fmt.Errorf("what it gave as entry %d is not in that history", l.Index)
+	for reply := bufio.NewReaderSize(io.TeeReader(body, arrived), 64<<10); ; {
+		part, err := excerpt.ReadPart(reply, x.tree)
+		if err != nil {
+			return err // which is io.EOF if nothing is left, and then the connection can be used again
 		}
-		s.end = l.Index
+		if err := s.takePart(part); err != nil {
+			return err
+		}
+		earned := time.Duration(len(part.Entries))*perEntryGiven + time.Duration(part.End-part.First)*perEntryOfLog
+		due = time.Now().Add(min(time.Until(due)+earned, turnSlack))
+		late.Reset(time.Until(due))
 	}
-	return page, nil
+}
+
+func (s *search) takePart(part excerpt.Part) error {
+	for _, e := range part.Entries {
+		if !s.isWanted(e.Bytes) {
+			return fmt.Errorf("what it gave as entry %d is not in that history", e.Index)
+		}
+	}
+	if !s.Left.Remove(part.Span) {
+		return fmt.Errorf("it gave entries %d to %d, which were not asked for", part.First, part.End-1)
+	}
+	for _, e := range part.Entries {
+		if s.given, s.refused = s.given+1, s.take(Entry{Index: e.Index, Bytes: e.Bytes}); s.refused != nil {
+			break
+		}
+	}
+	return s.refused
+}
+
+func (s *search) isWanted(logged []byte) bool {
+	for subject := range s.scanner.Subjects(logged) {
+		if isNumbers := subject.Range.Valid(); isNumbers && s.numbers.Meets(subject.Range) || !isNumbers && s.holders[subject.Holder] {
+			return true
+		}
+	}
+	return false
 }

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
@@ -13,7 +12,6 @@ import (
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/store/archive/tiles"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -22,26 +20,6 @@ const (
 	// mostKept is the bytes of entries after which a read stops short. They are all held until they are proven.
 	mostKept = 16 << 20
 )
-
-// An Entry is one of the log's, proven.
-type Entry struct {
-	Index uint64
-	Bytes []byte
-	// carried says that it is a change from a base's carry, which has its signers in place of the signatures.
-	carried bool
-	signers []sig.PublicKey
-}
-
-// Read parses the entry.
-func (e Entry) Read() *filter.Entry {
-	read := filter.Read(e.Index, e.Bytes)
-	if e.carried {
-		read.Signers = func() []sig.PublicKey { return e.signers }
-	}
-	return read
-}
-
-func (e Entry) compare(other Entry) int { return cmp.Compare(e.Index, other.Index) }
 
 // A reader is a place in the log. It replaces what it points to and never changes
 // that, so a copy for each mirror can read on by itself.

@@ -18,7 +18,7 @@ func (f *Feed) Remember(ctx context.Context, head *trust.Verified) error {
 	if seen := c.Head(); head.Number == f.remembered || seen != nil && !seen.Number.Less(head.Number) {
 		return nil
 	}
-	unkept, err := race(ctx, f, f.Mirrors(), "the seal of checkpoint "+head.Number.String(), func(ctx context.Context, mirror string) (unkept, err error) {
+	unkept, err := race(ctx, f, f.Mirrors(), "the seal of checkpoint "+head.Number.String(), readingBytes, func(ctx context.Context, mirror string) (unkept, err error) {
 		log, err := from.dial(ctx, mirror)
 		if err != nil {
 			return nil, err

@@ -28,7 +28,7 @@ func TestAUnionCoversExactlyItsSpans(t *testing.T) {
 		spans, width := make([]span, random.IntN(3000)), 1+random.IntN(61)
 		for i := range spans {
 			first := random.Uint64N(1 << width)
-			spans[i] = span{byte(random.IntN(3) * 60), first, first + random.Uint64N(4)}
+			spans[i] = newSpan(byte(random.IntN(3)*60), first, first+random.Uint64N(4))
 		}
 		var want []span
 		for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b span) int {

@@ -7,6 +7,11 @@
 // beyond their checksum and their chunk's hash: one that is absent or damaged
 // costs time, and is built again. Where a replica has none yet, it asks the mirrors.
 //
+// # Excerpts
+//
+// Whoever wants all of a history rides a sweep of the log instead (see Board), on at most a quarter of the cores.
+// That needs no filter, and waits for chunks that the log has yet to fetch.
+//
 // # The index
 //
 // Nodes build an index under `history/` in the background, of at most about 170 KB for each 65,536 entries, on up

@@ -3,6 +3,7 @@ package logindex
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 	"math/bits"
 	"sort"
 
@@ -31,6 +32,8 @@ const (
 	fineBytes   = segment.ChunkSize * 3 / 2
 	spanBits    = 16
 	blockSpans  = 256
+	// firstOfBlocks is the first of the keyspaces that log blocks have.
+	firstOfBlocks = 8
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -38,8 +41,14 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A span is keys in one keyspace: a family of numbers, or 0 for holders. Keys have
 // 62 bits, so that no sum overflows.
 type span struct {
-	keyspace    byte
+	keyspace byte
+	// place is that of an entry which names it, in its chunk. Only names sets it.
+	place       uint16
 	first, last uint64
+}
+
+func newSpan(keyspace byte, first, last uint64) span {
+	return span{keyspace: keyspace, first: first, last: last}
 }
 
 func spanOf(s history.Subject) span {
@@ -47,21 +56,21 @@ func spanOf(s history.Subject) span {
 	case 0:
 		return holderSpan(s.Holder[:])
 	case number.IPv6:
-		return span{byte(r.Family), r.First.Hi >> 2, r.Last.Hi >> 2}
+		return newSpan(byte(r.Family), r.First.Hi>>2, r.Last.Hi>>2)
 	default:
-		return span{byte(r.Family), r.First.Lo, r.Last.Lo}
+		return newSpan(byte(r.Family), r.First.Lo, r.Last.Lo)
 	}
 }
 
 func holderSpan(id []byte) span {
 	key := binary.BigEndian.Uint64(id) >> 2
-	return span{0, key, key}
+	return newSpan(0, key, key)
 }
 
 // inBlock is s in the keyspace of its own that each of a chunk's log blocks has.
 func (s span) inBlock(index uint64) span {
 	block := byte(index % segment.ChunkSize / segment.BlockSize)
-	return span{8 + 4*block + (s.keyspace+2)/3 + s.keyspace/6, s.first, s.last} // keyspaces 0, 1, 4 and 6 become 0 to 3
+	return newSpan(firstOfBlocks+4*block+(s.keyspace+2)/3+s.keyspace/6, s.first, s.last) // keyspaces 0, 1, 4 and 6 become 0 to 3
 }
 
 // appendHulls appends, for each keyspace of a log block's union, one span around it
@@ -129,39 +138,77 @@ func appendBlock(b []byte, spans []span, room int) []byte {
 	return codec.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(b, first), last-first), w.bytes)
 }
 
-// probe reports whether the chunk may name something in s. It is not sound if
-// the filter is damaged, or is another chunk's or another version's.
-func probe(filter []byte, chunk merkle.Hash, s span) (may, sound bool) {
+// A filterBlock is one of a filter's.
+type filterBlock struct {
+	keyspace, shift byte
+	order           int
+	first, width    uint64
+	codes           bitReader
+}
+
+// eachBlock shows visit a filter's blocks until it returns false. It reports whether
+// the filter is sound as far as that: not damaged, and not another chunk's or another version's.
+func eachBlock(filter []byte, chunk merkle.Hash, visit func(*filterBlock) bool) (sound bool) {
 	head := len(magic) + len(chunk)
 	end := len(filter) - 4
 	if end < head || string(filter[:len(magic)]) != magic || merkle.Hash(filter[len(magic):head]) != chunk ||
 		crc32.Checksum(filter[:end], castagnoli) != binary.BigEndian.Uint32(filter[end:]) {
-		return true, false
+		return false
 	}
 	r := codec.NewReader(filter[head:end])
-	for r.Len() > 0 {
-		keyspace := r.Byte()
-		shift := r.Byte()
-		order := int(r.Byte())
-		first := r.Uint()
-		width := r.Uint()
-		codes := bitReader{bytes: r.Bytes()}
-		if keyspace != s.keyspace || s.last < first || s.first > first+width {
-			continue
-		}
-		from := (max(s.first, first) - first) >> shift
-		to := (s.last - first) >> shift
-		for end := uint64(0); end <= to && end <= width>>shift; {
-			start := end + codes.code(order)
-			end = start + codes.code(0) + 1
-			if codes.overrun {
-				return true, false
-			}
-			if start <= to && end > from {
-				return true, true
-			}
+	for b := new(filterBlock); r.Len() > 0; {
+		*b = filterBlock{keyspace: r.Byte(), shift: r.Byte(), order: int(r.Byte()), first: r.Uint(), width: r.Uint(), codes: bitReader{bytes: r.Bytes()}}
+		if goesOn := visit(b); !goesOn || b.codes.overrun {
+			return !b.codes.overrun
 		}
 	}
-	sound = r.Finish() == nil
-	return !sound, sound
+	return r.Finish() == nil
+}
+
+// meets reports whether the block may have a key of some spans, which are sorted and apart. It can be asked once.
+func (b *filterBlock) meets(spans []span) bool {
+	var start, end uint64 // the cells of the run that was last read
+	for _, s := range spans[sort.Search(len(spans), func(i int) bool { return spans[i].last >= b.first }):] {
+		if s.first > b.first+b.width {
+			break
+		}
+		from, to := (max(s.first, b.first)-b.first)>>b.shift, (s.last-b.first)>>b.shift
+		for end <= from && end <= b.width>>b.shift && !b.codes.overrun {
+			start = end + b.codes.code(b.order)
+			end = start + b.codes.code(0) + 1
+		}
+		if start <= to && end > from {
+			return true
+		}
+	}
+	return false
+}
+
+// probe reports whether the chunk may name something in s, and whether the filter is sound.
+func probe(filter []byte, chunk merkle.Hash, s span) (may, sound bool) {
+	sound = eachBlock(filter, chunk, func(b *filterBlock) bool {
+		may = b.keyspace == s.keyspace && b.meets([]span{s})
+		return !may
+	})
+	return may || !sound, sound
+}
+
+// blocksThatMayName returns a bit for each log block that a fine filter does not rule out, for a union of spans.
+func blocksThatMayName(fine []byte, chunk merkle.Hash, union []span) (blocks uint32) {
+	var wanted [4][]span // by their keyspaces in the first block
+	for _, s := range union {
+		kind := s.inBlock(0).keyspace - firstOfBlocks
+		wanted[kind] = append(wanted[kind], s)
+	}
+	sound := eachBlock(fine, chunk, func(b *filterBlock) bool {
+		n := b.keyspace - firstOfBlocks
+		if bit := uint32(1) << (n / 4); blocks&bit == 0 && b.meets(wanted[n%4]) {
+			blocks |= bit
+		}
+		return true
+	})
+	if !sound {
+		return math.MaxUint32
+	}
+	return blocks
 }

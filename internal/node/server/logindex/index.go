@@ -37,6 +37,7 @@ type Index struct {
 	mirrors      atomic.Pointer[mirrors] // nil if there are too few
 	questions    *semaphore.Weighted     // that are open at the mirrors
 	large        chan struct{}           // turns at searching large blocks
+	sweep        sweep
 
 	mu         sync.Mutex
 	quarantine *history.Quarantine

@@ -30,7 +30,7 @@ func TestFilterNeverMissesASpan(t *testing.T) {
 		var spans []span
 		for range count {
 			first := random.Uint64() >> (2 + random.IntN(3)*15)
-			spans = append(spans, span{byte(random.IntN(3)), first, min(1<<62-1, first+random.Uint64()>>(60-random.IntN(3)*random.IntN(2)*3))})
+			spans = append(spans, newSpan(byte(random.IntN(3)), first, min(1<<62-1, first+random.Uint64()>>(60-random.IntN(3)*random.IntN(2)*3))))
 		}
 		filter := encodeFilter(merkle.Hash{}, union(slices.Clone(spans)), filterBytes)
 		if len(filter) > segment.ChunkSize {
@@ -38,7 +38,7 @@ func TestFilterNeverMissesASpan(t *testing.T) {
 		}
 		for _, s := range spans[:min(count, 3000)] {
 			for _, key := range []uint64{s.first, s.last} {
-				if may, sound := probe(filter, merkle.Hash{}, span{s.keyspace, key, key}); !may || !sound {
+				if may, sound := probe(filter, merkle.Hash{}, newSpan(s.keyspace, key, key)); !may || !sound {
 					t.Fatalf("of %d spans, %v is missed", count, s)
 				}
 			}
@@ -51,7 +51,7 @@ func TestFullestFineFilterFitsItsBuffer(t *testing.T) {
 	var spans []span
 	for index := range uint64(4 * segment.ChunkSize) {
 		key := random.Uint64() >> 2
-		spans = append(spans, span{[]byte{0, 1, 4, 6}[index%4], key, key}.inBlock(index/4))
+		spans = append(spans, newSpan([]byte{0, 1, 4, 6}[index%4], key, key).inBlock(index/4))
 	}
 	if size := len(encodeFilter(merkle.Hash{}, union(spans), fineBytes)); size > len(scratch{}.fine) {
 		t.Errorf("it takes %d bytes", size)
@@ -59,7 +59,7 @@ func TestFullestFineFilterFitsItsBuffer(t *testing.T) {
 }
 
 func FuzzDamagedFilterRulesOutNothing(f *testing.F) {
-	spans := []span{{4, 10, 20}, {4, 1000, 1000}}
+	spans := []span{newSpan(4, 10, 20), newSpan(4, 1000, 1000)}
 	f.Add(encodeFilter(merkle.Hash{}, spans, filterBytes))
 	f.Fuzz(func(t *testing.T, filter []byte) {
 		if may, _ := probe(filter, merkle.Hash{}, spans[1]); !may {
@@ -252,13 +252,13 @@ func BenchmarkFullFilter(b *testing.B) {
 	var spans []span
 	for range changes {
 		record, holder := random.Uint64N(records), random.Uint64N(30_000)*0x9e3779b97f4a7c15>>2
-		named[record], spans = true, append(spans, span{4, record << 8, record<<8 + 255}, span{0, holder, holder})
+		named[record], spans = true, append(spans, newSpan(4, record<<8, record<<8+255), newSpan(0, holder, holder))
 	}
 	filter := encodeFilter(merkle.Hash{}, union(spans), filterBytes)
 	var absent, passed float64
 	for b.Loop() {
 		key := random.Uint64N(records << 8)
-		if may, _ := probe(filter, merkle.Hash{}, span{4, key, key}); !named[key>>8] {
+		if may, _ := probe(filter, merkle.Hash{}, newSpan(4, key, key)); !named[key>>8] {
 			if absent++; may {
 				passed++
 			}
