@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,16 +67,13 @@ type Archive struct {
 	lock       io.Closer
 	ctx        context.Context // ends the fetches that reads fall back on
 	cancel     context.CancelFunc
-	wake       chan struct{}
 	moreSaved  chan struct{}
 	incomplete atomic.Uint64
 	progress   progress
 	erasures   *erasure.Reconciler // nil without Options.Saved
-	epochs     atomic.Pointer[storedEpochs]
-	following  sync.Mutex // orders followRecords
-	// fillingUnnoted stands in for the file fillingName, if that could not be written.
-	fillingUnnoted atomic.Bool
-	notingFilling  sync.Mutex // orders beginFilling
+	epochs     storedEpochs
+	filling    fillingNote
+	fetched    arrivals
 
 	others        *otherCopies
 	documentTurns fetch.Turns
@@ -83,14 +81,18 @@ type Archive struct {
 	storing    sync.Mutex // orders PutCheckpoint
 	mu         sync.Mutex
 	checkpoint []byte
-	// fetched has the time at which each full segment came whole from other copies.
-	fetched map[uint64]time.Time
 }
 
 // Open opens and locks the archive in dir, or starts an empty one.
 func Open(dir string, opts Options) (*Archive, error) {
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
-	a := &Archive{Dir: dir, opts: opts, fetched: map[uint64]time.Time{}, wake: make(chan struct{}, 1), moreSaved: make(chan struct{}, 1)}
+	a := &Archive{
+		Dir: dir, opts: opts, moreSaved: make(chan struct{}, 1),
+		progress: progress{wake: make(chan struct{}, 1)},
+		epochs:   storedEpochs{dir: dir},
+		filling:  fillingNote{path: filepath.Join(dir, fillingName), inTool: opts.Saved == nil},
+		fetched:  arrivals{times: map[uint64]time.Time{}},
+	}
 	err := durable.MkdirAll(dir, 0o755)
 	if err == nil {
 		a.lock, err = durable.Lock(dir)
@@ -115,10 +117,10 @@ func (a *Archive) open() (err error) {
 	}
 	log := logstore.Options{Directories: a.others.directoryLogs, Peers: a.others.peerLogs, Stored: a.others.storedChunks, Logger: a.opts.Logger}
 	if a.opts.Trust != nil {
-		if err := a.loadChain(); err != nil {
+		if err := a.epochs.load(a.opts.Trust, a.opts.Seed); err != nil {
 			return err
 		}
-		log.GivenUp = a.givenUp
+		log.GivenUp = a.epochs.givenUp
 	}
 	if a.Log, err = logstore.Open(LogDir(a.Dir), log); err != nil {
 		return err

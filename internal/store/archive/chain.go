@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/crypto/merkle"
@@ -81,48 +83,70 @@ func hasCheckpoint(dir string) bool {
 	return err == nil
 }
 
-// A storedEpochs is what an archive's sound records say.
+// storedEpochs is what an archive's sound records say. Without a trust file it stays empty.
 type storedEpochs struct {
+	dir       string
+	latest    atomic.Pointer[epochView]
+	following sync.Mutex // orders follow
+}
+
+type epochView struct {
 	chain   *trust.Chain
 	entered uint64 // see storedChain
 	holes   merkle.Holes
 }
 
-// Chain returns the chain of the archive's sound records, or nil without Options.Trust.
-// The trust file stands in for the founding record, and gives the nodes' addresses.
-func (a *Archive) Chain() *trust.Chain {
-	if stored := a.epochs.Load(); stored != nil {
-		return stored.chain
+func (e *storedEpochs) view() epochView {
+	if v := e.latest.Load(); v != nil {
+		return *v
 	}
-	return nil
+	return epochView{}
 }
 
-func (a *Archive) setChain(chain *trust.Chain, entered uint64) error {
+func (e *storedEpochs) givenUp() merkle.Holes { return e.view().holes }
+
+func (e *storedEpochs) set(chain *trust.Chain, entered uint64) error {
 	holes, err := HolesOf(chain)
 	if err == nil {
-		a.epochs.Store(&storedEpochs{chain, entered, holes})
+		e.latest.Store(&epochView{chain, entered, holes})
 	}
 	return err
 }
 
-func (a *Archive) givenUp() merkle.Holes { return a.epochs.Load().holes }
-
-// loadChain verifies the archive's records, before its log is opened.
-func (a *Archive) loadChain() error {
-	known := a.opts.Trust
-	if OfOtherRegistry(a.Records(), known) {
-		return fmt.Errorf("%s holds another registry than the trust file's: check --dir, --seed and --trust", a.Dir)
+// load verifies the records, before the log is opened. Those of the seed, if there is one, may stand in.
+func (e *storedEpochs) load(known *trust.Chain, seed string) error {
+	if OfOtherRegistry(ReadRecords(e.dir), known) {
+		return fmt.Errorf("%s holds another registry than the trust file's: check --dir, --seed and --trust", e.dir)
 	}
-	if a.opts.Seed != "" {
-		known, _ = known.SalvageFiles(ReadRecords(a.opts.Seed)) // seed says what is wrong, if it matters
+	if seed != "" {
+		known, _ = known.SalvageFiles(ReadRecords(seed)) // Archive.seed says what is wrong, if it matters
 	}
-	return a.setChain(storedChain(a.Dir, known))
+	return e.set(storedChain(e.dir, known))
 }
+
+// follow reads the records again, and hands their holes to apply.
+func (e *storedEpochs) follow(apply func(holes merkle.Holes, changed bool)) error {
+	e.following.Lock()
+	defer e.following.Unlock()
+	before := e.view()
+	if before.chain == nil {
+		return nil
+	}
+	if err := e.set(storedChain(e.dir, before.chain)); err != nil {
+		return err
+	}
+	apply(e.givenUp(), !slices.Equal(before.holes, e.givenUp()))
+	return nil
+}
+
+// Chain returns the chain of the archive's sound records, or nil without Options.Trust.
+// The trust file stands in for the founding record, and gives the nodes' addresses.
+func (a *Archive) Chain() *trust.Chain { return a.epochs.view().chain }
 
 // mendRecords stores the records that others stood in for, and gives the log their holes.
 func (a *Archive) mendRecords() error {
-	stored := a.epochs.Load()
-	if stored == nil || stored.entered == 0 {
+	stored := a.epochs.view()
+	if stored.entered == 0 {
 		return nil
 	}
 	return a.PutRecords(stored.chain.Files())
@@ -136,7 +160,7 @@ func (a *Archive) PutRecord(number uint64, record []byte) error {
 	if err := PutRecord(a.Dir, number, record); err != nil {
 		return err
 	}
-	return a.followRecords()
+	return a.epochs.follow(a.takeHoles)
 }
 
 // PutRecords stores those of the records, from the founding on, that are missing or differ.
@@ -149,27 +173,16 @@ func (a *Archive) PutRecords(records [][]byte) error {
 			}
 		}
 	}
-	return a.followRecords()
+	return a.epochs.follow(a.takeHoles)
 }
 
-// followRecords makes Chain, and the log's holes, those of the stored records.
-func (a *Archive) followRecords() error {
-	if a.opts.Trust == nil {
-		return nil
-	}
-	a.following.Lock()
-	defer a.following.Unlock()
-	before := a.givenUp()
-	if err := a.setChain(storedChain(a.Dir, a.Chain())); err != nil {
-		return err
-	}
-	if err := a.Log.TakeHoles(a.givenUp()); err != nil {
+func (a *Archive) takeHoles(holes merkle.Holes, changed bool) {
+	if err := a.Log.TakeHoles(holes); err != nil {
 		a.opts.Logger.Warn("cannot record the entries that a recovery gave up; it will be retried", "dir", a.Dir, "error", err)
 	}
-	if !slices.Equal(before, a.givenUp()) {
+	if changed {
 		a.Recheck()
 	}
-	return nil
 }
 
 // ParseRecords returns the records among some files, and passes over those that are damaged. It verifies none.

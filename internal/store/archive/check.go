@@ -66,7 +66,7 @@ func (a *Archive) checkTogether(ctx context.Context, segments []uint64, visit fu
 				c.missing, err = a.fetchDocuments(ctx, c.n, c.needed)
 			}
 			c.err = errors.Join(c.err, err)
-			a.noteFetched(c)
+			a.fetched.note(c.n, c.absent && c.err == nil && len(c.missing) == 0)
 		})
 	}
 	wg.Wait()
@@ -96,24 +96,6 @@ func (a *Archive) checkEntries(ctx context.Context, c *segmentCheck, visit func(
 	}
 }
 
-func (a *Archive) noteFetched(c *segmentCheck) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	delete(a.fetched, c.n)
-	if c.absent && c.err == nil && len(c.missing) == 0 {
-		a.fetched[c.n] = time.Now()
-	}
-}
-
-// justFetched reports whether segment n was proven on its way here within the last
-// hour. A node that is filling up is often told to check everything again.
-func (a *Archive) justFetched(n uint64) bool {
-	a.mu.Lock()
-	when := a.fetched[n]
-	a.mu.Unlock()
-	return time.Since(when) < time.Hour && !a.Log.Lacks(n)
-}
-
 func (a *Archive) fetchDocuments(ctx context.Context, n uint64, needed []document.Key) (missing []document.Key, err error) {
 	needed = document.Sorted(needed)
 	found, err := a.heldDocuments(needed, func(document.Key, []byte) {})
@@ -132,9 +114,32 @@ func (a *Archive) fetchDocuments(ctx context.Context, n uint64, needed []documen
 			awaited++
 		}
 	}
-	if awaited > 0 && ctx.Err() == nil && a.isFilling() {
+	if awaited > 0 && ctx.Err() == nil && a.filling.from() != notFilling {
 		a.opts.Logger.Warn("copies that did not answer may have documents that a recovery would need: if those are dropped mirrors and gone for good, delete the file",
-			"file", a.fillingPath(), "documents", awaited)
+			"file", a.filling.path, "documents", awaited)
 	}
 	return missing, err
+}
+
+// arrivals has the time at which each full segment came whole from other copies, and was proven on its way.
+type arrivals struct {
+	mu    sync.Mutex
+	times map[uint64]time.Time
+}
+
+// note records a check of segment n.
+func (r *arrivals) note(n uint64, cameWhole bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.times, n)
+	if cameWhole {
+		r.times[n] = time.Now()
+	}
+}
+
+// isRecent reports whether segment n came within the last hour. A node that is filling up is often told to check everything again.
+func (r *arrivals) isRecent(n uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.times[n]) < time.Hour
 }

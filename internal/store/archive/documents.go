@@ -156,7 +156,7 @@ func (a *Archive) findDocuments(ctx context.Context, keys []document.Key, found 
 			}
 		}
 	}
-	fillingFrom := a.fillingFrom()
+	fillingFrom := a.filling.from()
 	for i, k := range keys {
 		if !found[i] && !a.heardOut(copies, answers, k.Index, k.Index >= fillingFrom) {
 			return false

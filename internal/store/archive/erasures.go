@@ -22,7 +22,7 @@ func (a *Archive) newReconciler() *erasure.Reconciler {
 		return nil
 	}
 	return erasure.New(erasure.Config{
-		Log: a.Log.Local(), Documents: a.Documents, Saved: a.opts.Saved, Verdicts: VerdictsIn(a.Dir, a.Dir), Recheck: a.recheckSegment,
+		Log: a.Log.Local(), Documents: a.Documents, Saved: a.opts.Saved, Verdicts: VerdictsIn(a.Dir, a.Dir), Recheck: a.progress.recheckSegment,
 	})
 }
 

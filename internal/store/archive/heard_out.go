@@ -2,16 +2,11 @@ package archive
 
 import (
 	"errors"
-	"fmt"
-	"io/fs"
 	"math"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 
-	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/sig"
@@ -23,53 +18,11 @@ import (
 // document counts as absent only when the copies have been heard out. Retired mirrors never answer again, and so a
 // quorum of mirrors that have themselves heard the others out can vouch for those that are silent.
 
-const (
-	// fillingName exists from when an archive takes entries without their documents until it is next complete.
-	fillingName   = "filling"
-	fillingFormat = "cadastre filling from %d"
-	notFilling    = math.MaxUint64
-	// vouchesHeader, on a pack of documents, is Archive.vouchesFor.
-	vouchesHeader = "Cadastre-Vouches-For"
-)
-
-func (a *Archive) fillingPath() string { return filepath.Join(a.Dir, fillingName) }
-
-// fillingFrom returns the first entry that came without its documents, or notFilling. The copies were heard
-// out on those before it. It looks at the disk each time, since an operator may delete the file.
-func (a *Archive) fillingFrom() uint64 {
-	file, err := readFile(a.fillingPath(), 1<<10)
-	if a.fillingUnnoted.Load() {
-		return 0
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return notFilling
-	}
-	var first uint64
-	if _, err := fmt.Sscanf(string(file), fillingFormat, &first); err != nil || string(file) != fillingStamp(first) {
-		return 0
-	}
-	return first
-}
-
-func fillingStamp(first uint64) string { return durable.Stamp(fmt.Sprintf(fillingFormat, first)) }
-
-func (a *Archive) isFilling() bool { return a.fillingFrom() != notFilling }
-
-func (a *Archive) beginFilling(first uint64) {
-	a.notingFilling.Lock()
-	defer a.notingFilling.Unlock()
-	if a.opts.Saved != nil && first < a.fillingFrom() {
-		a.fillingUnnoted.Store(durable.WriteFile(a.fillingPath(), []byte(fillingStamp(first)), 0o644) != nil)
-	}
-}
-
-func (a *Archive) endFilling() {
-	a.fillingUnnoted.Store(false)
-	_ = os.Remove(a.fillingPath()) // If it stays or comes back, the copies are only heard out again.
-}
+// vouchesHeader, on a pack of documents, is Archive.vouchesFor.
+const vouchesHeader = "Cadastre-Vouches-For"
 
 // vouchesFor returns how many entries the archive has, with every document of theirs that it could get.
-func (a *Archive) vouchesFor() uint64 { return min(a.Log.Size(), a.fillingFrom()) }
+func (a *Archive) vouchesFor() uint64 { return min(a.Log.Size(), a.filling.from()) }
 
 // vouchedIn reads vouchesHeader. A node of release 0.11.0 sends none, and is taken at its answer.
 func vouchedIn(reply *http.Response) uint64 {

@@ -61,7 +61,7 @@ func (a *Archive) Maintain(ctx context.Context) {
 			durable.DropCachedIn(LogDir(a.Dir))
 			durable.DropCachedIn(DocumentDir(a.Dir))
 			m.startOver() // Nothing is known to be amiss, so the archive stays complete.
-		case <-a.wake:
+		case <-a.progress.wake:
 			all, some := a.progress.take()
 			maps.Copy(m.due, some)
 			if all {
@@ -69,7 +69,7 @@ func (a *Archive) Maintain(ctx context.Context) {
 			}
 		case n := <-a.Log.Damaged():
 			if !m.failed[n] {
-				a.recheckSegment(n)
+				a.progress.recheckSegment(n)
 			}
 		case <-m.retry:
 			maps.Copy(m.due, m.failed)
@@ -99,7 +99,7 @@ func (m *maintenance) startOver() {
 	for n := uint64(0); n*segment.Size < m.Log.Size(); n++ {
 		m.hints[n] = true
 		// The last is always checked, so that the archive is found complete.
-		if !m.justFetched(n) || (n+1)*segment.Size >= m.Log.Size() {
+		if !m.fetched.isRecent(n) || m.Log.Lacks(n) || (n+1)*segment.Size >= m.Log.Size() {
 			m.due[n] = true
 		}
 	}

@@ -7,6 +7,8 @@ import (
 // progress is what Maintain has been asked to check, and whether the archive is complete.
 // Operators discard other copies on that word, so whatever may make it untrue clears it at once.
 type progress struct {
+	wake chan struct{} // tells Maintain of a request
+
 	mu sync.Mutex
 	// all and some are the segments that Maintain has yet to hear of.
 	all  bool
@@ -38,29 +40,40 @@ func (p *progress) setChecked(checked bool) {
 }
 
 // request changes what is asked of Maintain.
-func (a *Archive) request(change func(*progress)) {
-	p := &a.progress
+func (p *progress) request(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	change(p)
+	change()
 	p.filled, p.announced = false, false
 	select {
-	case a.wake <- struct{}{}:
+	case p.wake <- struct{}{}:
 	default:
 	}
 }
 
-// Recheck makes Maintain check everything again. Until it has, the archive is not Complete.
-func (a *Archive) Recheck() { a.request(func(p *progress) { p.all = true }) }
+func (p *progress) recheckAll() { p.request(func() { p.all = true }) }
 
-func (a *Archive) recheckSegment(n uint64) {
-	a.request(func(p *progress) {
+func (p *progress) recheckSegment(n uint64) {
+	p.request(func() {
 		if p.some == nil {
 			p.some = map[uint64]bool{}
 		}
 		p.some[n] = true
 	})
 }
+
+func (p *progress) expectEntries() (done func()) {
+	p.request(func() { p.expected++ })
+	return func() {
+		p.request(func() {
+			p.expected--
+			p.all = true
+		})
+	}
+}
+
+// Recheck makes Maintain check everything again. Until it has, the archive is not Complete.
+func (a *Archive) Recheck() { a.progress.recheckAll() }
 
 // reportDamage has segment n checked, since a read met damage in it.
 func (a *Archive) reportDamage(n uint64) {
@@ -69,7 +82,7 @@ func (a *Archive) reportDamage(n uint64) {
 		a.Log.ReportDamage(n)
 		return
 	}
-	a.recheckSegment(n)
+	a.progress.recheckSegment(n)
 }
 
 // ExpectEntries says that entries are coming without their documents. The archive is not
@@ -78,14 +91,9 @@ func (a *Archive) ExpectEntries() (done func()) { return a.ExpectEntriesFrom(a.L
 
 // ExpectEntriesFrom is ExpectEntries for entries that may take the place of the log's last.
 func (a *Archive) ExpectEntriesFrom(first uint64) (done func()) {
-	a.request(func(p *progress) { p.expected++ })
-	a.beginFilling(first)
-	return func() {
-		a.request(func(p *progress) {
-			p.expected--
-			p.all = true
-		})
-	}
+	done = a.progress.expectEntries()
+	a.filling.begin(first)
+	return done
 }
 
 // Filled reports whether Maintain has checked every segment since the start, and since
@@ -109,7 +117,7 @@ func (a *Archive) reviewProgress() {
 	defer p.mu.Unlock()
 	if p.checked && !p.all && len(p.some) == 0 && p.expected == 0 && !inDoubt && !p.filled {
 		p.filled = true
-		a.endFilling()
+		a.filling.end()
 	}
 	complete := p.filled && !lacks
 	if complete && !p.announced {

@@ -32,7 +32,7 @@ func (a *Archive) seed(dir string) error {
 	if OfOtherRegistry(records, a.opts.Trust) {
 		return errors.New("it is of another registry than the trust file's: check --seed and --trust")
 	}
-	ours := a.epochs.Load().entered
+	ours := a.epochs.view().entered
 	_, theirs := storedChain(dir, a.opts.Trust)
 	if uint64(len(records)) > theirs {
 		a.opts.Logger.Warn("the seed has an epoch record that is damaged, or that the trustees did not sign", "seed", dir, "epoch", theirs+1)
@@ -56,7 +56,7 @@ func (a *Archive) seed(dir string) error {
 	if ours > epoch || ours == epoch && (hasCheckpoint(a.Dir) || a.Log.Size() >= size) {
 		return nil
 	}
-	if err := a.setChain(seed.Chain, epoch); err != nil {
+	if err := a.epochs.set(seed.Chain, epoch); err != nil {
 		return err
 	}
 	if root, err := merkle.Root(a.Log.Local(), size); err == nil && root == seed.Skeleton.Root() && a.Log.Size() > size {
@@ -121,7 +121,7 @@ func (a *Archive) adopt(dir string, seed *Proven) error {
 	if err := a.SetCopies(append([]string{dir}, copies...)); err != nil {
 		return err
 	}
-	a.beginFilling(0)
+	a.filling.begin(0)
 	// Each part takes several flushes, and writes are stopped meanwhile. None counts until markSeeded.
 	var parts errgroup.Group
 	parts.Go(func() error { return a.Log.Adopt(seed.Skeleton) })
