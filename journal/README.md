@@ -85,6 +85,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The trustee's cold check](cold-check.md)
 - [Attending: one command for a trustee](attend.md)
 - [Proposals: what the commander posts](proposals.md)
+- [A newcomer's trial of the runbook](newcomer-trial.md)
 
 ## Recovery's speed
 
@@ -127,6 +128,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Keeping slow links out of the write stop](slow-links.md)
 - [A ruling builds no state](cost-of-a-ruling.md)
 - [Where a cold replay's cores wait](first-write.md)
+- [What a check fetches](what-a-check-fetches.md)
 
 ## Replication and serving
 

@@ -39,6 +39,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [catch-up-starts-over-when-a-connection-breaks](catch-up-starts-over-when-a-connection-breaks.md) | A catch-up never ended on a link that broke once in every chunk |
 | [certificate-vouches-for-a-rival-opening](certificate-vouches-for-a-rival-opening.md) | After a `rival-opening` ruling, `verify` says that every saved update is in the head |
 | [changed-reason-is-ignored](changed-reason-is-ignored.md) | A changed `--reason` was silently ignored once the fence was drafted |
+| [check-left-given-up-entries-out-of-the-effect](check-left-given-up-entries-out-of-the-effect.md) | A trustee's check left given-up entries out of the effect |
 | [check-refuses-the-ruling-that-keeps-all](check-refuses-the-ruling-that-keeps-all.md) | One lying mirror made `trustee check` call every possible record wrong |
 | [chosen-size-adopts-another-round](chosen-size-adopts-another-round.md) | A ruling that chose one round in doubt applied any other of its size |
 | [clerk-explain-drops-a-certified-exception](clerk-explain-drops-a-certified-exception.md) | `explain --rule stolen` undid a sale that an earlier recovery had ruled genuine |
@@ -575,6 +576,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [letter-sellers-draft-gets-the-buyers-refused](letter-sellers-draft-gets-the-buyers-refused.md) | A seller's draft gets the buyer's refused (open for assignments) |
 | [letter-verify-proves-a-set-absent-before-version-7](letter-verify-proves-a-set-absent-before-version-7.md) | Replicas and `verify` still proved a set absent before version 7 |
 | [letter-whole-replacement-ends-a-short-name-unsaid](letter-whole-replacement-ends-a-short-name-unsaid.md) | `--whole` ended a set's short name with no warning |
+| [liar-makes-a-follower-fetch-the-last-chunk](liar-makes-a-follower-fetch-the-last-chunk.md) | A lying mirror made each turn fetch the last chunk twice |
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
 | [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
 | [load-binds-a-key-that-was-ruled-stolen](load-binds-a-key-that-was-ruled-stolen.md) | `bench serve` could not run after a ruling on one of its keys |
@@ -700,6 +702,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [operator-upgrade-after-recovery-stops-writes](operator-upgrade-after-recovery-stops-writes.md) | A mirror without a recovery's verdicts stopped an idle leader |
 | [operator-upkeep-takes-key-with-two-roles](operator-upkeep-takes-key-with-two-roles.md) | An upkeep took a registrar's key as a trustee's |
 | [operator-voided-erasure-stays-erased](operator-voided-erasure-stays-erased.md) | An erasure that a recovery set aside stayed in force on old directories |
+| [operator-without-room-downloads-in-the-stop](operator-without-room-downloads-in-the-stop.md) | An operator with no room downloaded the log while writes were stopped |
 | [ops-audit-during-refusal-hides-incident](ops-audit-during-refusal-hides-incident.md) | An audit while the opening was refused left the finished recovery without its findings |
 | [ops-audit-overwrites-state-before-loss](ops-audit-overwrites-state-before-loss.md) | An audit after a loss saved over the state that tells whose numbers moved |
 | [ops-backup-signs-for-dropped-url](ops-backup-signs-for-dropped-url.md) | `backup` signed requests for a URL that the trust file had dropped |
