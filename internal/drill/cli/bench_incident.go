@@ -88,7 +88,7 @@ func benchIncidentCommand() *cobra.Command {
 	flags.StringSliceVar(&f.trusteeLinks, "trustee-links", nil,
 		fmt.Sprintf("one `MBIT@ROUND-TRIP` for all trustees, or three with commas (default %v, and %v with --prepared or --board)", coldLinks, narrowLinks))
 	flags.StringVar(&f.memberLink, "member-link", "15@80ms", "the member's `MBIT@ROUND-TRIP`")
-	flags.StringSliceVar(&f.homes, "homes", nil, "`directories` on other disks, with commas, for the operator, each trustee in turn, and the sittings (default: D/run)")
+	flags.StringSliceVar(&f.homes, "homes", nil, "`directories` on other disks, with commas, for the operator, each trustee in turn, and the sittings and spare (default: D/run)")
 	flags.BoolVar(&f.LinkCopies, "link-copies", false, "to spare the disk, replace each finished segment of a new replica's or an unbounded party's copy of the log by a link to the mirrors'")
 	command.Require(cmd, "dir")
 	return cmd
@@ -115,15 +115,16 @@ func (f *incidentFlags) parseMeans() (err error) {
 		f.Trustees[i] = parse(f.trusteeMachine, links[i%len(links)])
 	}
 	f.board.Sitter = parse(f.trusteeMachine, f.sittingLink)
-	if f.spareLink != "" {
-		f.board.Spare = new(parse(f.trusteeMachine, f.spareLink))
-	}
 	parties := []*rehearsal.Means{&f.Operator, &f.Trustees[0], &f.Trustees[1], &f.Trustees[2], &f.board.Sitter}
 	if len(f.homes) > len(parties) {
-		return errors.New("--homes takes at most five directories: the operator's, one for each trustee, and one for the sittings")
+		return errors.New("--homes takes at most five directories: the operator's, one for each trustee, and one for the sittings and the spare")
 	}
 	for i, dir := range f.homes {
 		parties[i].Under = dir
+	}
+	if f.spareLink != "" {
+		f.board.Spare = new(parse(f.trusteeMachine, f.spareLink))
+		f.board.Spare.Under = f.board.Sitter.Under
 	}
 	return err
 }
