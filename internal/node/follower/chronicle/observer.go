@@ -2,12 +2,14 @@ package chronicle
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -39,7 +41,8 @@ func (o *observer) apply(act *rules.Act) rules.Outcome {
 	}
 	if transfer, isTransfer := act.Op.(*entry.Transfer); isTransfer {
 		// First, so that the records which it drops cannot crowd it out.
-		o.note.Values = slices.Insert(o.note.Values, 0, Value{What: "holder of " + transfer.Range.String(), Before: o.note.Handles[0], After: o.note.Handles[1]})
+		from, to := headline.Name(transfer.From, o.note.Handles[0]), headline.Name(transfer.To, o.note.Handles[1])
+		o.note.Values = slices.Insert(o.note.Values, 0, Value{What: "holder of " + transfer.Range.String(), Before: from, After: to})
 	}
 	o.note.Order = out.Order
 	return out
@@ -80,31 +83,55 @@ func presence(exists bool) string {
 	return ""
 }
 
-// PutRecord compares the pieces that have the same addresses. One that was split shows as gone, and its parts as new.
+// PutRecord compares address by address, so that a piece which is only split or joined shows no change.
 func (o *observer) PutRecord(name entry.Name, rec rules.Record) {
-	var places []number.Range
-	sides := [2]map[number.Range]map[string]string{{}, {}}
-	for i, side := range []rules.Record{o.Record(name), rec} {
-		for _, piece := range state.ShowRecord(name, side) {
-			if _, isListed := sides[0][piece.Range]; !isListed {
-				places = append(places, piece.Range)
-			}
-			sides[i][piece.Range] = piece.Fields
-		}
-	}
-	for _, place := range places {
-		before, existed := sides[0][place]
-		after, exists := sides[1][place]
-		of := name.String()
+	for place, pieces := range aligned(state.ShowRecord(name, o.Record(name)), state.ShowRecord(name, rec)) {
+		before, after, of := pieces[0], pieces[1], name.String()
 		if place != name.Range {
 			of += " at " + place.String()
 		}
-		if len(before)+len(after) == 0 {
-			o.changed(of, presence(existed), presence(exists))
+		if len(before.Fields)+len(after.Fields) == 0 {
+			o.changed(of, presence(before.Range.Valid()), presence(after.Range.Valid()))
 		}
-		o.compareFields(of, before, after)
+		o.compareFields(of, before.Fields, after.Fields)
 	}
 	o.Txn.PutRecord(name, rec)
+}
+
+// aligned uses up two sorted lists of pieces. It yields each stretch inside which no piece begins or ends,
+// with the piece that each list has there, or the zero Record.
+func aligned(before, after []state.Record) iter.Seq2[number.Range, [2]state.Record] {
+	return func(yield func(number.Range, [2]state.Record) bool) {
+		for lists := [2][]state.Record{before, after}; len(lists[0])+len(lists[1]) > 0; {
+			first, other := lists[0], lists[1]
+			if len(first) == 0 || len(other) > 0 && other[0].Range.First.Less(first[0].Range.First) {
+				first, other = other, first
+			}
+			place := first[0].Range
+			if len(other) > 0 {
+				if below, isAhead := place.Below(other[0].Range); isAhead {
+					place = below
+				} else {
+					place, _ = place.Intersect(other[0].Range) // They begin together.
+				}
+			}
+			var pieces [2]state.Record
+			for i, list := range lists {
+				if len(list) == 0 || !list[0].Range.Contains(place) {
+					continue
+				}
+				pieces[i] = list[0]
+				if rest, remains := list[0].Range.Above(place); remains {
+					list[0].Range = rest
+				} else {
+					lists[i] = list[1:]
+				}
+			}
+			if !yield(place, pieces) {
+				return
+			}
+		}
+	}
 }
 
 func (o *observer) PutHolder(id entry.HolderID, h rules.Holder) {

@@ -20,6 +20,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/node/follower/chronicle"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
@@ -157,7 +158,7 @@ func TestAFeedHasNamesAndTheValuesBeforeAndAfter(t *testing.T) {
 
 	s.Do(&entry.Transfer{From: s.alpha, To: s.beta, Range: servertest.Range("10.1.32.0/24")}, "ALPHA", "BETA", "registrar")
 	for _, file := range []string{"ALPHA.atom", "BETA.atom"} {
-		s.expectNewest(file, "transfer 10.1.32.0/24 from ALPHA to BETA", "holder of 10.1.32.0/24 | ALPHA | BETA", "10.1.32.0/24 | FARM | none")
+		s.expectNewest(file, "transfer 10.1.32.0/24 from ALPHA to BETA", "holder of 10.1.32.0/24 | ALPHA | BETA", "10.1.32.0/24 | FARM | none", "a key of the registrar")
 	}
 
 	s.Do(&entry.SetFields{Holder: s.alpha, Fields: entry.NewFields(map[string]string{entry.FieldHandle: "OMEGA"})}, "ALPHA", "registrar")
@@ -251,5 +252,33 @@ func TestAFollowerThatHearsNothingSaysSo(t *testing.T) {
 	p.now = p.now.Add(time.Second)
 	if events := p.warnings(0); len(events) != 1 || !strings.Contains(events[0].title, "out of date") {
 		t.Errorf("%+v", events)
+	}
+}
+
+func TestOnlyThePartOfARecordThatChangedIsShown(t *testing.T) {
+	s := newScene(t)
+	s.Describe("ALPHA", entry.KindAssignment, "10.1.128.0/22", "netname", "WIDE", "descr", "stays")
+	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.1.128.0/22")}
+	for _, step := range []struct{ at, netname, want string }{
+		{"10.1.129.0/24", "SPLIT", "netname of assignment 10.1.128.0/22 at 10.1.129.0/24 | WIDE | SPLIT"},
+		{"10.1.128.0/22", "WIDE", "netname of assignment 10.1.128.0/22 at 10.1.129.0/24 | SPLIT | WIDE"},
+	} {
+		s.Do(&entry.RecordOp{Action: entry.CodeEditRecord, Holder: s.alpha, Name: name, Addresses: servertest.Range(step.at), Fields: entry.Fields{}.With("netname", step.netname)}, "ALPHA")
+		s.follow()
+		if _, rows, _ := strings.Cut(shown(s.feed("ALPHA.atom").Entry[0]), "After\n"); strings.TrimSpace(rows) != step.want {
+			t.Errorf("want only %q, and got:\n%s", step.want, rows)
+		}
+	}
+}
+
+func TestASignedValueIsNotRewrittenAndNoHandlePassesForThePool(t *testing.T) {
+	s := newScene(t)
+	s.edit("10.1.1.0/24", "remarks", s.alpha.Short())
+	s.expectNewest("ALPHA.atom", fmt.Sprintf("for ALPHA: remarks=%q", s.alpha.Short()))
+
+	item := history.Item{Change: &entry.Change{Op: &entry.Transfer{From: s.alpha, To: s.beta, Range: servertest.Range("10.1.32.0/24")}}}
+	p := page{view: &server.Served{View: s.View()}, holder: &state.Holder{ID: s.alpha}}
+	if title, _ := p.says(item, []string{"ALPHA", "the pool"}); !strings.Contains(title, "to "+s.beta.Short()) {
+		t.Error(title)
 	}
 }

@@ -19,33 +19,39 @@ const longestTitle, longestLine = 200, 2 << 10
 // says tells what a change is, in short and in full, with handles for ids. then are its parties' handles of that day, if they are known.
 func (p *page) says(item history.Item, then []string) (short, full string) {
 	if item.Change == nil {
-		return "Imported at the founding", strings.ReplaceAll(item.Says, p.holder.ID.Short(), p.holder.Handle)
+		return "Imported at the founding", headline.WithNames(item.Says, []entry.HolderID{p.holder.ID}, p.handle)
 	}
 	op := item.Change.Op
 	if bind, isBind := op.(*entry.BindKeys); isBind { // Others' keys would bury the holder's.
 		op = &entry.BindKeys{Bindings: slices.DeleteFunc(slices.Clone(bind.Bindings), func(b entry.Binding) bool { return b.Holder != p.holder.ID })}
 	}
-	var pairs []string
-	for i, party := range item.Change.Op.Parties() {
-		holder, _ := p.view.State.Holder(party) // One that a recovery removed keeps its id.
-		handle := holder.Handle()
-		if i < len(then) {
-			handle = then[i]
+	parties := item.Change.Op.Parties()
+	handle := func(id entry.HolderID) string {
+		if i := slices.Index(parties, id); i < len(then) {
+			return then[i]
 		}
-		pairs = append(pairs, party.Short(), cmp.Or(handle, party.Short()))
+		return p.handle(id)
 	}
-	names := strings.NewReplacer(pairs...)
-	return names.Replace(headline.Of(op)), names.Replace(op.String())
+	return headline.WithNames(headline.Of(op), parties, handle), headline.WithNames(op.String(), parties, handle)
 }
 
-// whose says for which of a change's parties a key acts today.
+// handle is empty for a holder that a recovery removed.
+func (p *page) handle(id entry.HolderID) string {
+	holder, _ := p.view.State.Holder(id)
+	return holder.Handle()
+}
+
+// whose says for whom a key acts today: the registry, or one of a change's parties.
 func (p *page) whose(item history.Item, key sig.PublicKey) string {
 	if role := p.view.Chain.Current().Config.RoleOf(key); role != "" {
 		return "(" + role + ")"
 	}
+	if p.view.State.Contact(entry.Pool, key).Live {
+		return "(now a key of the registrar)"
+	}
 	for _, party := range item.Change.Parties() {
-		if holder, _ := p.view.State.Holder(party); p.view.State.Contact(party, key).Live {
-			return "(now a contact of " + holder.Handle() + ")"
+		if p.view.State.Contact(party, key).Live {
+			return "(now a contact of " + headline.Name(party, p.handle(party)) + ")"
 		}
 	}
 	return ""
