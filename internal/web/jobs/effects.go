@@ -51,7 +51,7 @@ func effectOf(known *holders, change *client.Change, r *client.Review) Effect {
 	switch op := change.Op.(type) {
 	case *entry.Transfer:
 		e.addTransfer(known, op, r)
-		e.warnOfWithdrawal(known, change)
+		e.warnIfOver(known, change)
 	case *entry.Enrol:
 		e.addFields(op.Fields, nil)
 	case *entry.SetFields:
@@ -89,6 +89,7 @@ func (h *holders) described(id entry.HolderID) string {
 }
 
 func (e *Effect) addTransfer(known *holders, op *entry.Transfer, r *client.Review) {
+	e.Losses = each(e.Losses, plain)
 	e.add("Numbers", op.Range.String())
 	e.add("From", known.described(op.From))
 	e.add("To", known.described(op.To))
@@ -110,16 +111,22 @@ func (e *Effect) addTransfer(known *holders, op *entry.Transfer, r *client.Revie
 	}
 }
 
-// warnOfWithdrawal looks only among the parties' latest changes, and passes over a failure. The leader refuses such a transfer in any case.
-func (e *Effect) warnOfWithdrawal(known *holders, transfer *client.Change) {
+// warnIfOver says that a transfer was saved or withdrawn. It looks only among the parties' latest changes, and passes
+// over a failure, since the leader makes no such transfer in any case.
+func (e *Effect) warnIfOver(known *holders, transfer *client.Change) {
 	const latest = 20
 	for _, id := range transfer.Parties() {
 		h, err := known.client.History(known.ctx, history.Subject{Holder: id}, history.Newest, latest)
 		for i := 0; err == nil && i < len(h.Items); i++ {
-			if item := h.Items[i]; item.Change != nil && item.Standing != history.SetAside {
-				if op, ok := item.Change.Op.(*entry.Withdraw); ok && op.Holder == id && op.Transfer == transfer.ID() {
-					e.Warnings = append(e.Warnings, fmt.Sprintf("Entry %d withdraws this transfer, for %s.", item.Index, known.name(id)))
-				}
+			item := h.Items[i]
+			if item.Change == nil || item.Standing == history.SetAside {
+				continue
+			}
+			if op, ok := item.Change.Op.(*entry.Withdraw); ok && op.Holder == id && op.Transfer == transfer.ID() {
+				e.Warnings = append(e.Warnings, fmt.Sprintf("Entry %d withdraws this transfer, for %s.", item.Index, known.name(id)))
+			}
+			if saved := fmt.Sprintf("This transfer is in the log already, as entry %d.", item.Index); item.ID == transfer.ID() && !slices.Contains(e.Warnings, saved) {
+				e.Warnings = slices.Insert(e.Warnings, 0, saved)
 			}
 		}
 	}

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/registry/precheck"
 	"meridian.example/cadastre/internal/registry/sending"
 	"meridian.example/cadastre/internal/web/bridge"
@@ -37,7 +39,7 @@ func (d *Desk) submit(ctx context.Context, of *draft, r SubmitRequest) (Outcome,
 	// An answer holds for this call only, and must not travel on in a link.
 	changes := bare(of.changes)
 	sending.Allow(changes, r.Answers.give(precheck.KeepAssignments), r.Answers.give(precheck.Replace))
-	wasInDoubt := changes[0].InDoubt
+	before := d.size(ctx)
 	results, err := d.send(ctx, of, changes, r.Answers.give(precheck.DropAssignments))
 	worst := err
 	for _, result := range results {
@@ -55,13 +57,24 @@ func (d *Desk) submit(ctx context.Context, of *draft, r SubmitRequest) (Outcome,
 		return Outcome{}, err
 	}
 	o := d.outcomeOf(changes, results, worst)
-	if len(changes) == 1 && wasInDoubt && worst == nil {
-		d.noteLaterWrite(ctx, &o, changes[0], results[0].Receipt.Index)
+	for i, result := range results {
+		if result.Err == nil && (result.Receipt.Index < before || of.changes[i].InDoubt) {
+			d.noteLaterWrite(ctx, &o, changes[i], result.Receipt.Index, results)
+		}
 	}
 	if err := d.settle(of, changes, results); err != nil {
 		o.Details = append(o.Details, sentence("this browser still lists it as unsettled: "+err.Error()))
 	}
 	return o, nil
+}
+
+// size is that of the log now, or as it was last seen.
+func (d *Desk) size(ctx context.Context) uint64 {
+	_, _ = d.client.Refresh(ctx) // The submission tells of a failure.
+	if head := d.client.Head(); head != nil {
+		return head.Tree.Size
+	}
+	return 0
 }
 
 // isFailure tells that the registry could not be asked, from an answer that is against the request.
@@ -191,12 +204,17 @@ func (d *Desk) inWords(result client.Result) string {
 }
 
 // noteLaterWrite keeps a person from taking a change that was saved long ago for the present state.
-func (d *Desk) noteLaterWrite(ctx context.Context, o *Outcome, change *client.Change, index uint64) {
-	later, err := d.client.WrittenOver(ctx, change, index)
+// Anyone who has its link can submit it again, and gets the old receipt.
+func (d *Desk) noteLaterWrite(ctx context.Context, o *Outcome, change *client.Change, index uint64, together []client.Result) {
+	later, err := d.client.LaterWrite(ctx, change, index, func(item history.Item) bool {
+		return !slices.ContainsFunc(together, func(r client.Result) bool { return r.Receipt != nil && r.Receipt.Index == item.Index })
+	})
 	if err != nil {
 		o.Details = append(o.Details, "No replica showed whether a later entry has written over it, so look at the history.")
-	} else if later != 0 {
-		o.Outcome = "impaired"
-		o.Details = append(o.Details, fmt.Sprintf("Entry %d has written to the same thing since. If you still want this change, draft it again.", later))
+	} else if later != nil {
+		if o.Outcome == "saved" {
+			o.Outcome = "impaired"
+		}
+		o.Details = append(o.Details, fmt.Sprintf("It was saved earlier, as entry %d, and entry %d has written to the same thing since. If you still want it, draft it again.", index, later.Index))
 	}
 }

@@ -96,3 +96,30 @@ func TestAClaimOfUnknownOutcomeIsSettledWhole(t *testing.T) {
 		t.Errorf("%d changes are still noted: %v", len(sent), err)
 	}
 }
+
+func TestAnOldLinkThatIsSubmittedAgainDoesNotSeemToBeInForce(t *testing.T) {
+	s := newScene(t)
+	alice := s.as("ALICE")
+	route := RouteRequest{Asked: alice.asked(), Prefix: "10.1.0.0/24", Origin: "AS64496"}
+	draft := alice.draft("draftRoute", route)
+	alice.sign(draft)
+	stranger := s.as("stranger")
+	copied := stranger.open(alice.share(draft))
+	alice.submit(draft, "saved")
+	alice.submit(draft, "saved")
+	route.Remove = true
+	alice.finish(alice.draft("draftRoute", route))
+	shows(t, alice.submit(draft, "impaired").Details, "It was saved earlier")
+	stranger.submit(copied, "impaired")
+}
+
+func TestASaleThatIsSavedSaysSoInItsReview(t *testing.T) {
+	s := newScene(t)
+	p := s.as("ALICE")
+	draft := p.draft("draftSale", SaleRequest{Asked: p.asked(), Range: "10.1.0.0/24", To: "BOB"})
+	for _, p.name = range []string{"ALICE", "BOB", "registrar"} {
+		p.sign(draft)
+	}
+	p.submit(draft, "saved")
+	shows(t, p.review(draft).Effects[0].Warnings, "in the log already")
+}

@@ -1,6 +1,7 @@
 package reading
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -57,7 +58,9 @@ type ChangesRequest struct {
 
 // A plan says where a list starts, and how the log is read.
 type plan struct {
+	// holder has only an id if it is gone, or no replica answered.
 	holder *state.Holder
+	isGone bool
 	// since is zero if all is listed.
 	since     watch.Position
 	confirmed time.Time
@@ -72,7 +75,7 @@ func (p plan) bytes() uint64 {
 }
 
 func (w *watches) plan(ctx context.Context, request ChangesRequest) (p plan, err error) {
-	if p.holder, err = w.client.Holder(ctx, strings.TrimSpace(request.Holder)); err != nil {
+	if p.holder, p.isGone, err = w.find(ctx, strings.TrimSpace(request.Holder)); err != nil {
 		return p, blameInput(err)
 	}
 	last, err := durable.Load(w.path(p.holder.ID), func(file []byte) (*confirmation, error) {
@@ -97,6 +100,23 @@ func (w *watches) plan(ctx context.Context, request ChangesRequest) (p plan, err
 		p.base = base
 	}
 	return p, ctx.Err()
+}
+
+// find makes do with an id. The list is the mirrors', and matters most when the replicas are stopped, or a recovery has removed the holder.
+func (w *watches) find(ctx context.Context, name string) (_ *state.Holder, isGone bool, _ error) {
+	id, notAnID := entry.ParseHash(state.HolderName(name))
+	if notAnID != nil {
+		holder, err := w.client.Holder(ctx, name)
+		return holder, false, err
+	}
+	answer, err := w.client.Lookup(ctx, state.Query{Kind: state.QueryHolder, Holder: id})
+	switch {
+	case err == nil:
+		return cmp.Or(answer.Holder, &state.Holder{ID: id}), answer.Holder == nil, nil
+	case bridge.KindOf(err) == bridge.Unreachable && w.client.Head() != nil:
+		return &state.Holder{ID: id}, false, nil
+	}
+	return nil, false, err
 }
 
 // gaveUpSince reports whether a recovery has given up entries on which a position may rest. It could then
@@ -168,10 +188,13 @@ func (w *watches) changes(ctx context.Context, request ChangesRequest) (Changes,
 		holders = append(holders, e.Parties...)
 	}
 	called, err := nameAll(ctx, w.client, holders)
-	if kind := bridge.KindOf(err); err != nil && kind != bridge.Unreachable { // The list is the mirrors', and matters most when the replicas fail.
+	if kind := bridge.KindOf(err); err != nil && kind != bridge.Unreachable { // as in find
 		return Changes{}, err
 	}
 	shown := found.show(p, called)
+	if err != nil {
+		shown.Warnings = append(shown.Warnings, Warning{Kind: "hold", Title: "No replica answered", Text: "This list is from the mirrors' copies of the log, so it has ids in place of names."})
+	}
 	if found.unfinished == nil {
 		shown.Confirm = rand.Text()
 		w.offered.Store(shown.Confirm, confirmation{p.holder.ID, found.reached.String(), time.Now().UTC()})

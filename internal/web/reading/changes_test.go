@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -28,7 +30,8 @@ import (
 // A mirror serves a registry's log, with junk for one entry unless hidden is 0.
 type mirror struct {
 	*servertest.Registry
-	hidden atomic.Uint64
+	hidden        atomic.Uint64
+	replicaIsDown atomic.Bool
 }
 
 func (m *mirror) Size() uint64        { return uint64(m.View().Tree.N) }
@@ -62,7 +65,15 @@ func watching(t *testing.T) (*mirror, func() *watches) {
 	m.Describe("ALICE", entry.KindAssignment, "10.1.1.0/24", "netname", "FIRST")
 	s := httptest.NewServer(http.StripPrefix("/log", tiles.Handler(m, func() []byte { return m.View().Checkpoint })))
 	t.Cleanup(s.Close)
-	at, dir := trust.Addresses{Replicas: []string{m.URL()}, Cosigners: map[string]string{"mirror-0": s.URL}}, t.TempDir()
+	replica := httputil.NewSingleHostReverseProxy(must(url.Parse(m.URL())))
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if m.replicaIsDown.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		replica.ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	at, dir := trust.Addresses{Replicas: []string{front.URL}, Cosigners: map[string]string{"mirror-0": s.URL}}, t.TempDir()
 	return m, func() *watches { return openAt(t, m.Registry, dir, at).watches }
 }
 
@@ -181,5 +192,21 @@ func TestARecoveryThatGaveEntriesUpEndsAConfirmation(t *testing.T) {
 		if cost := must(w.cost(t.Context(), alices)); cost.Confirmed.IsZero() != givesUp {
 			t.Errorf("after a recovery that gives up (%t): %+v", givesUp, cost)
 		}
+	}
+}
+
+func TestTheListNeedsNoReplicaAndNoHolderThatStillExists(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	m, tab := watching(t)
+	w, byID := tab(), ChangesRequest{Holder: partyWith(m.View().State.HoldersByHandle("ALICE")[0], "").Query}
+	if gone := must(w.changes(t.Context(), ChangesRequest{Holder: partyWith(entry.HolderID{1}, "").Query})); !strings.Contains(fmt.Sprint(gone.Warnings), "no longer exists") {
+		t.Errorf("%+v", gone)
+	}
+	must(w.confirm(t.Context(), ConfirmRequest{must(w.changes(t.Context(), byID)).Confirm}))
+	m.Describe("ALICE", entry.KindAssignment, "10.1.2.0/24", "netname", "MEANWHILE")
+	m.replicaIsDown.Store(true)
+	if c := must(tab().changes(t.Context(), byID)); len(c.Entries) != 1 || !strings.Contains(c.Entries[0].Says, "MEANWHILE") || !strings.Contains(fmt.Sprint(c.Warnings), "No replica") {
+		t.Errorf("%+v", c)
 	}
 }

@@ -85,6 +85,9 @@ func (f *findings) show(p plan, called names) Changes {
 	defer f.mu.Unlock()
 	f.trim()
 	c := Changes{Holder: partyOf(p.holder), Entries: []Entry{}, Omitted: f.omitted, Warnings: []Warning{}}
+	if p.isGone {
+		c.Warnings = append(c.Warnings, Warning{Kind: "hold", Title: "This holder no longer exists", Text: "The registry has no holder with its id. A recovery may have undone its enrolment."})
+	}
 	c.Proven = []string{"Each entry shown is in the log, at a checkpoint that a quorum of the witnesses and mirrors signed."}
 	gaps, flagged := slices.Clone(f.doubts), 0
 	for _, e := range slices.Backward(f.events) {
@@ -153,13 +156,16 @@ func levelOf(e watch.Event) string {
 }
 
 func entryOfEvent(e watch.Event, called names) Entry {
-	shown := Entry{Index: e.Index, ID: e.ID, Op: e.Op, Headline: called.in(e.Headline, e.Parties), Says: called.in(e.Says, e.Parties), Signers: called.signers(e.Signers), Level: levelOf(e)}
+	shown := Entry{Index: e.Index, ID: e.ID, Op: e.Op, Headline: called.in(e.Headline, e.Parties), Says: called.in(e.Says, e.Parties), Signers: called.signers(e.Signers, e.Parties), Level: levelOf(e)}
 	if e.Recovery {
 		shown.Op = "recovery"
 	}
-	e.Confirm = false // The level says so.
+	if e.Relist {
+		shown.Notes = append(shown.Notes, "From here on, the page may be wrong about which keys are yours, so judge each later change by its signers.")
+	}
+	e.Confirm, e.Relist = false, false // Both have been said.
 	for _, remark := range e.Remarks() {
-		shown.Notes = append(shown.Notes, sentence(remark.Text))
+		shown.Notes = append(shown.Notes, called.in(sentence(remark.Text), e.Parties))
 	}
 	return shown
 }

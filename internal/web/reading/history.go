@@ -151,13 +151,13 @@ func partiesOf(item history.Item) (parties []entry.HolderID) {
 func entryOfItem(item history.Item, called names) Entry {
 	e := Entry{
 		Index: item.Index, ID: item.ID, Op: item.Op, Says: called.in(item.Says, partiesOf(item)),
-		Signers: called.signers(item.Signers), When: explain.During(item.Logged), Level: plain,
+		Signers: called.signers(item.Signers, partiesOf(item)), When: explain.During(item.Logged), Level: plain,
 	}
 	if item.Change != nil {
 		e.Headline = called.in(headline.Of(item.Change.Op), partiesOf(item))
 	}
 	for _, note := range append(verifying.Marks(item), verifying.Remarks(item)...) {
-		e.Notes = append(e.Notes, sentence(note))
+		e.Notes = append(e.Notes, called.in(sentence(note), partiesOf(item)))
 	}
 	switch {
 	case item.Standing == history.SetAside || item.Standing == history.Partly || item.Standing == history.LeftOut || item.Standing == history.GivenUp:

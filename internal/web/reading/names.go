@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/sig"
@@ -35,17 +36,19 @@ func partyWith(id entry.HolderID, handle string) Party {
 
 // names are what some holders and their keys are called now.
 type names struct {
-	handles map[entry.HolderID]string
-	keys    map[sig.PublicKey]string
+	holders map[entry.HolderID]*state.Holder
+	// officers are the keys of the trustees, the registrar and the custodian.
+	officers map[sig.PublicKey]string
 }
 
 const namesAreOfToday = "That each holder had its handle, or its contacts, at the time. The names shown are today's."
 
+// nameAll returns, with an error, what it has found.
 func nameAll(ctx context.Context, c *client.Client, holders []entry.HolderID) (names, error) {
-	n := names{map[entry.HolderID]string{}, map[sig.PublicKey]string{}}
+	n := names{map[entry.HolderID]*state.Holder{}, map[sig.PublicKey]string{}}
 	asked := map[entry.HolderID]bool{}
 	var queries []state.Query
-	for _, id := range holders {
+	for _, id := range append([]entry.HolderID{entry.Pool}, holders...) {
 		if !asked[id] {
 			asked[id], queries = true, append(queries, state.Query{Kind: state.QueryHolder, Holder: id})
 		}
@@ -53,35 +56,29 @@ func nameAll(ctx context.Context, c *client.Client, holders []entry.HolderID) (n
 	found, err := c.LookupMany(ctx, queries)
 	for _, a := range found {
 		if h := a.Holder; h != nil {
-			n.add(h)
+			n.holders[h.ID] = h
 		}
 	}
+	pool := n.holder(entry.Pool)
+	for _, key := range fields.Custodians(pool.Fields[fields.CustodianKeys]) {
+		n.officers[key] = "the registry's custodian"
+	}
+	for _, contact := range pool.Contacts {
+		n.officers[contact.Key] = "the registrar"
+	}
 	for _, trustee := range c.Chain().Current().Config.Trustees {
-		n.keys[trustee.Key] = "the trustee " + trustee.Name
+		n.officers[trustee.Key] = "the trustee " + trustee.Name
 	}
 	return n, err
 }
 
-func (n names) add(h *state.Holder) {
-	n.handles[h.ID] = h.Handle
-	handle := headline.Name(h.ID, h.Handle)
-	for _, contact := range h.Contacts {
-		// Anyone can list another's key, and the custodian's is in thousands of holders.
-		const many = " and of others"
-		switch known := n.keys[contact.Key]; {
-		case known == "":
-			n.keys[contact.Key] = "a contact of " + handle
-		case strings.Count(known, " and of ") < 2:
-			n.keys[contact.Key] = known + " and of " + handle
-		case !strings.HasSuffix(known, many):
-			n.keys[contact.Key] = known + many
-		}
-	}
+func (n names) holder(id entry.HolderID) *state.Holder {
+	return cmp.Or(n.holders[id], &state.Holder{ID: id})
 }
 
 // in puts names for the ids of a change's parties in its description.
 func (n names) in(text string, parties []entry.HolderID) string {
-	return headline.WithNames(text, parties, func(id entry.HolderID) string { return n.handles[id] })
+	return headline.WithNames(text, parties, func(id entry.HolderID) string { return n.holder(id).Handle })
 }
 
 type Signer struct {
@@ -89,9 +86,20 @@ type Signer struct {
 	Name string `json:"name,omitempty"`
 }
 
-func (n names) signers(keys []sig.PublicKey) (all []Signer) {
+// signers names a change's signers. Anyone can list another's key, so only the change's own parties are looked at.
+func (n names) signers(keys []sig.PublicKey, parties []entry.HolderID) (all []Signer) {
 	for _, key := range keys {
-		all = append(all, Signer{key.String(), n.keys[key]})
+		var of []string
+		for _, id := range parties {
+			if holder := n.holder(id); holder.Contact(key).Live && len(of) < 2 {
+				of = append(of, headline.Name(id, holder.Handle))
+			}
+		}
+		name := n.officers[key]
+		if name == "" && len(of) > 0 {
+			name = "a contact of " + strings.Join(of, " and of ")
+		}
+		all = append(all, Signer{key.String(), name})
 	}
 	return all
 }

@@ -5,7 +5,7 @@ import { card, folded, list, notice, p, row } from "../ui/blocks.js";
 import { save } from "../ui/files.js";
 import { action, button, copyable } from "../ui/forms.js";
 import { buttonLink } from "../ui/links.js";
-import { failure, sentence } from "../ui/work.js";
+import { failure, later, sentence } from "../ui/work.js";
 import { questionView } from "./drafting.js";
 import { myHolder } from "./holder.js";
 
@@ -37,7 +37,7 @@ export async function submit(draft, show, answers = []) {
       notice(tone, title, p(sentence(says)), list(details)),
       !(outcome in outcomes) && again("Settle it"),
       // After a hold or a pause the same draft may pass, and gathering its signatures may have taken days.
-      outcome === "refused" && folded("Try it again, or keep it", again("Submit again"), await passOn(draft, "Keep it for later")),
+      outcome === "refused" && folded("Try it again, or keep it", again("Submit again"), passOn(draft, "Keep it for later")),
       row(
         receipts.map(({ name, data }, i) =>
           button(receipts.length > 1 ? `Save receipt ${i + 1}` : "Save the receipt", () => save(name, data)),
@@ -46,20 +46,23 @@ export async function submit(draft, show, answers = []) {
       ),
     ]);
   } catch (error) {
-    show([failure(error), again("Submit again"), await passOn(draft, "Or keep it for later")]);
+    show([failure(error), again("Submit again"), passOn(draft, "Or keep it for later")]);
   }
 }
 
 /**
+ * The file needs the registry's proofs. A failure to get them must hide neither the review nor an outcome.
  * @param {string} draft
  * @param {string} title
  */
-export async function passOn(draft, title) {
-  const { file, link, advice } = await call("share", { draft });
-  return card(
-    title,
-    p(advice),
-    link && copyable("Link", new URL(`#/review?draft=${link}`, location.href).href),
-    row(button("Save as a file", () => save(file.name, file.data), link ? {} : { className: "primary" })),
-  );
+export function passOn(draft, title) {
+  const draw = async () => {
+    const { file, link, advice } = await call("share", { draft });
+    return [
+      p(advice),
+      link && copyable("Link", new URL(`#/review?draft=${link}`, location.href).href),
+      row(button("Save as a file", () => save(file.name, file.data), link ? {} : { className: "primary" })),
+    ];
+  };
+  return card(title, later("Adding the proofs", draw));
 }

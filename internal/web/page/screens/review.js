@@ -29,7 +29,7 @@ export const review = (parameter, signal) => {
       show: (content) => (fill(next, content), moveTo(next)),
       signed: (now) => fill(signatures, signaturesView(now)),
     };
-    fill(next, await nextStep(desk, reviewed, open));
+    fill(next, nextStep(desk, reviewed, open));
     return [effectsView(draft, reviewed), signatures, next];
   };
   return [
@@ -53,7 +53,7 @@ function isReady({ kind, missing }) {
  * @param {Review} review
  * @param {OpenKey | undefined} open
  */
-async function nextStep(desk, review, open) {
+function nextStep(desk, review, open) {
   const { draft, show } = desk;
   if (review.unsettled) return settling(desk);
   if (isReady(review) && review.signed.length > 0) {
@@ -67,7 +67,7 @@ async function nextStep(desk, review, open) {
   if (review.canSign) return [signing(desk, review, open), withdrawal(draft, review)];
   return [
     notice("info", "There is nothing for your key to sign", p(review.signerNote)),
-    await passOn(draft, "Pass it on"),
+    passOn(draft, "Pass it on"),
     withdrawal(draft, review),
   ];
 }
@@ -93,7 +93,7 @@ function signing({ draft, show, signed }, { kind, signerNote }, open) {
     if (isReady(now)) return submit(draft, show);
     show([
       notice("info", "Signed, and not yet sent", p("This page keeps no draft, so pass it on before you leave.")),
-      await passOn(draft, "Pass it on"),
+      passOn(draft, "Pass it on"),
       withdrawal(draft, now),
     ]);
     return null;
