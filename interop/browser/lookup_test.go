@@ -62,7 +62,7 @@ func TestAnyoneCanLookUpAndVerify(t *testing.T) {
 	b.inspect("lookup-refused")
 
 	b.menu("Verify")
-	b.choose("Choose a file to verify", answer)
+	b.drop("Choose a file to verify", answer)
 	b.sees("is genuine", "10.1.0.5")
 	b.inspect("verify")
 	genuine, err := os.ReadFile(answer)

@@ -14,7 +14,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/node/replica/holds"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/node/witness/cosign"
@@ -145,6 +147,37 @@ func TestABusyReplyToTheBrowsersOwnSecondTryIsNoRefusal(t *testing.T) {
 			t.Errorf("of a change that is saved, the page says:\n%s", text)
 		}
 	}
+}
+
+func TestADraftOutlastsAChangeOfItsEffectAndARefusal(t *testing.T) {
+	l := newLiar(t)
+	honest := l.writable(t)
+	l.honest.Describe("ALICE", entry.KindAssignment, "10.1.1.0/24", "netname", "FIRST")
+	b := l.asAlice(t)
+	b.press("Manage 10.1.0.0/16", "Delete*")
+	b.sees("What would be lost", "FIRST")
+	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.1.1.0/24")}
+	l.honest.Do(&entry.RecordOp{
+		Action: entry.CodeEditRecord, Holder: l.honest.View().State.HoldersByHandle("ALICE")[0], Name: name, Addresses: name.Range,
+		Fields: entry.Fields{}.With("netname", "SECOND"),
+	}, "ALICE")
+	b.press("Sign")
+	b.sees("Nothing was signed")
+	b.press("Review it again")
+	b.sees("SECOND")
+
+	pause := holds.List{Pause: new(api.Pause)}.Refusal(&entry.Change{Op: new(entry.Transfer)}, time.Now())
+	l.serve(submitting(honest, func(w http.ResponseWriter, _ *http.Request) {
+		l.serve(down) // so that the page cannot make the draft's file
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		_ = json.NewEncoder(w).Encode(api.SubmitReply{Results: []api.Result{{Outcome: api.Refused, Reason: hostile + pause.Error()}}}) // the browser may have hung up
+	}))
+	b.press("Sign")
+	b.sees("<img src=x", "when About no longer shows that")
+	b.inspect("paused")
+	l.serve(honest)
+	b.press("Try it again, or keep it", "Submit again")
+	b.sees("Saved as entry")
 }
 
 // writable serves the honest registry, with its histories and submissions.

@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -20,6 +22,7 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 	r := ownRegistry(t, cluster.Options{})
 	m := r.member(t, "SAMPLE-20")
 	r.cadastre(t, "route", "add", "10.20.0.0/24", "AS4200000020", "--key", m.file)
+	kept := r.newestReceipt(t, m.handle)
 	r.sit(t)
 	must(t, r.ServePage(t.Context())) // as `cadastre-drill up` does
 	r.page = r.Page.URL + "/"
@@ -40,6 +43,8 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 	b.unfold()
 	forged := b.download("Save this answer with its proof")
 
+	moles := r.newestReceipt(t, m.handle)
+
 	audit, notices := r.recover(t), t.TempDir()
 	r.cadastre(t, "notices", "--dir", audit, "--out", notices)
 	b.reload()
@@ -59,17 +64,28 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 	if len(found) != 1 {
 		t.Fatalf("the member's notices are %q", found)
 	}
+	stranger := r.visit(t, "#/verify") // whose page has the founding record alone
+	stranger.choose("Choose a file to verify", moles)
+	stranger.sees("This receipt is genuine, but a recovery undid what it shows", "Let a key sign for SAMPLE-20")
+	stranger.inspect("verify-undone")
+	stranger.choose("Choose a file to verify", kept)
+	stranger.sees("This receipt is genuine", "Kept by a recovery")
+	stranger.lacks(", but ")
+
 	b.menu("Verify")
 	for kind, file := range map[string]string{"certificate": certificate, "notice": found[0]} {
 		b.choose("Choose a file to verify", file)
-		b.sees("This "+kind+" is genuine", r.cadastre(t, "verify", file))
+		b.sees("This " + kind + " is genuine")
+		b.unfold()
+		b.sees("the trustees signed", "That the verdicts")
+		b.lacks("cadastre verify")
 		b.inspect("verify-" + kind)
 		genuine, err := os.ReadFile(file)
 		must(t, err)
 		b.choose("Choose a file to verify", writeFile(t, "altered", bytes.ReplaceAll(genuine, []byte("registry.example"), []byte("registry.exampla"))))
 		b.sees("That cannot be used")
 	}
-	b.press("Ask whether a recovery undid it")
+	b.press("Judge it by a recovery’s certificate")
 	b.choose("Certificates", certificate)
 	b.choose("Choose a file to verify", forged)
 	b.sees("a recovery undid what it shows", "QUARANTINED")
@@ -81,6 +97,23 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 func (b *tab) unfold() {
 	b.t.Helper()
 	evaluate[bool](b, `document.querySelectorAll("details").forEach((d) => (d.open = true)) ?? true`)
+}
+
+// newestReceipt returns the file of a receipt for a holder's latest change.
+func (r *registry) newestReceipt(t *testing.T, handle string) string {
+	t.Helper()
+	chain, err := r.Chain()
+	must(t, err)
+	c, err := client.New(chain, client.Options{Dir: t.TempDir(), Timeout: patience})
+	must(t, err)
+	defer c.Close()
+	subject, err := c.Subject(t.Context(), handle)
+	must(t, err)
+	h, err := c.History(t.Context(), subject, history.Newest, 1)
+	must(t, err)
+	receipt, err := c.Entry(t.Context(), h.Items[0].Index)
+	must(t, err)
+	return writeFile(t, "receipt", receipt.Marshal())
 }
 
 // sit has a quorum of trustees vouch for all that is saved.

@@ -235,6 +235,16 @@ func (b *tab) choose(label string, files ...string) {
 	command(b, dom.SetFileInputFiles, dom.SetFileInputFilesParams{Files: files, ObjectID: picker.ObjectID})
 }
 
+// drop drags a file onto the picker with that label.
+func (b *tab) drop(label, file string) {
+	b.t.Helper()
+	b.until("focus", "input[type=file]", label)
+	at := evaluate[[]float64](b, "(({ x, y, width, height }) => [x + width / 2, y + height / 2])(document.activeElement.getBoundingClientRect())")
+	data := &input.DragData{Items: []*input.DragDataItem{}, Files: []string{file}, DragOperationsMask: 1}
+	command(b, input.DispatchDragEvent, input.DispatchDragEventParams{Type: "dragEnter", X: at[0], Y: at[1], Data: data})
+	command(b, input.DispatchDragEvent, input.DispatchDragEventParams{Type: "drop", X: at[0], Y: at[1], Data: data})
+}
+
 // download presses a button, and returns the path of the file that the browser then saves.
 func (b *tab) download(name string) string {
 	b.t.Helper()

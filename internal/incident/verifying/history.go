@@ -36,7 +36,7 @@ func checkHistory(known certified.History, file []byte) (Report, error) {
 		Kind  string `json:"kind"`
 		*history.History
 	}{true, "history", h}
-	return Report{"history", value, func(w io.Writer) { PrintHistory(w, h, true, true) }, doubt}, nil
+	return Report{"history", value, func(w io.Writer) { PrintHistory(w, h, true, true) }, doubt, Parts{History: h}}, nil
 }
 
 // PrintHistory prints a history, or a part of one, which may be its first and its last.

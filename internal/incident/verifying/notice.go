@@ -22,7 +22,7 @@ func checkNotice(known certified.History, file []byte) (Report, error) {
 		Kind  string `json:"kind"`
 		*notice.Notice
 	}{true, "notice", n}
-	return Report{Kind: "notice", Value: value, Print: func(w io.Writer) { printNotice(w, n) }}, nil
+	return Report{Kind: "notice", Value: value, Print: func(w io.Writer) { printNotice(w, n) }, Parts: Parts{Notice: n}}, nil
 }
 
 func printNotice(w io.Writer, n *notice.Notice) {
@@ -32,6 +32,17 @@ func printNotice(w io.Writer, n *notice.Notice) {
 	} else {
 		fmt.Fprintln(w, ", which does NOT EXIST in the recovered registry.")
 	}
+	PrintFindings(w, n)
+	printUndone(w, n)
+	fmt.Fprintln(w, "\nProven: each entry shown is in the recovered log, and the trustees signed its verdict and the state of these keys.")
+	if n.Complete {
+		fmt.Fprintln(w, "The list is complete: this recovery set aside no other change that names this holder.")
+	}
+	printable.List(w, "Not proven:", n.NotProven)
+}
+
+// PrintFindings prints what a recovery means for a holder, but for the list of undone changes.
+func PrintFindings(w io.Writer, n *notice.Notice) {
 	for _, key := range n.LostKeys {
 		fmt.Fprintf(w, "LOST KEY: the trustees ruled %s stolen, and it is no longer a contact.\n", key)
 	}
@@ -61,12 +72,6 @@ func printNotice(w io.Writer, n *notice.Notice) {
 		}
 	}
 	printWiped(w, n)
-	printUndone(w, n)
-	fmt.Fprintln(w, "\nProven: each entry shown is in the recovered log, and the trustees signed its verdict and the state of these keys.")
-	if n.Complete {
-		fmt.Fprintln(w, "The list is complete: this recovery set aside no other change that names this holder.")
-	}
-	printable.List(w, "Not proven:", n.NotProven)
 }
 
 func printWiped(w io.Writer, n *notice.Notice) {
@@ -84,26 +89,41 @@ func printWiped(w io.Writer, n *notice.Notice) {
 }
 
 func printUndone(w io.Writer, n *notice.Notice) {
-	seen, left := map[kindUndone]int{}, 0
-	for _, u := range n.Undone {
-		kind := kindOfUndone(n.Holder, u)
-		if seen[kind]++; seen[kind] > shownOfEachKind && len(u.Drafts) == 0 && !u.Again && len(n.Undone) > shownWhole {
-			left++
-			continue
-		}
+	shown := UndoneToShow(n)
+	for _, u := range shown {
 		fmt.Fprintln(w)
 		printItem(w, u.Item)
-		fmt.Fprintf(w, "  why: %s\n", whyUndone(u.Verdict))
-		for _, id := range u.Drafts {
-			fmt.Fprintf(w, "  TO SIGN AGAIN: the file that ends in .%s.change, whose change is %s\n", id.Short(), id)
-		}
-		if len(u.Drafts) == 0 {
-			fmt.Fprintf(w, "  %s\n", howToRepeat(u))
+		for _, line := range AdviceOn(u) {
+			fmt.Fprintf(w, "  %s\n", line)
 		}
 	}
-	if left > 0 {
+	if left := len(n.Undone) - len(shown); left > 0 {
 		fmt.Fprintf(w, "\n%s more of the same kinds are not shown. --json lists every one.\n", explain.Commas(left))
 	}
+}
+
+// UndoneToShow returns those of a notice's changes that a person should read.
+func UndoneToShow(n *notice.Notice) (shown []notice.Undone) {
+	seen := map[kindUndone]int{}
+	for _, u := range n.Undone {
+		kind := kindOfUndone(n.Holder, u)
+		if seen[kind]++; seen[kind] <= shownOfEachKind || len(u.Drafts) > 0 || u.Again || len(n.Undone) <= shownWhole {
+			shown = append(shown, u)
+		}
+	}
+	return shown
+}
+
+// AdviceOn says why a change was undone, and how to make it again.
+func AdviceOn(u notice.Undone) []string {
+	lines := []string{"why: " + whyUndone(u.Verdict)}
+	for _, id := range u.Drafts {
+		lines = append(lines, fmt.Sprintf("TO SIGN AGAIN: the file that ends in .%s.change, whose change is %s", id.Short(), id))
+	}
+	if len(u.Drafts) == 0 {
+		lines = append(lines, howToRepeat(u))
+	}
+	return lines
 }
 
 func printGivenUp(w io.Writer, n *notice.Notice) {

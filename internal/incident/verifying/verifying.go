@@ -23,6 +23,19 @@ type Report struct {
 	Print func(io.Writer)
 	// Doubt, unless nil, says that what the file shows does not stand, or may not. See IsUndone.
 	Doubt error
+	// Parts has the same, for a page to lay out. A fork has none.
+	Parts Parts
+}
+
+// Parts are what a file shows. At most one of Receipt, Notice and History is set.
+type Parts struct {
+	Receipt *receipt.Proven
+	// Fate is the receipt's, by the certificates that were given.
+	Fate    certified.Fate
+	Notice  *notice.Notice
+	History *history.History
+	// Proven and NotProven are a certificate's.
+	Proven, NotProven []string
 }
 
 // A Check verifies one kind of file.
@@ -56,7 +69,7 @@ func checkReceipt(known certified.History, file []byte) (Report, error) {
 		return Report{}, err
 	}
 	f := known.FateOf(proven)
-	report := Report{Kind: "receipt", Doubt: DoubtOf(known, f)}
+	report := Report{Kind: "receipt", Doubt: DoubtOf(known, f), Parts: Parts{Receipt: proven, Fate: f}}
 	report.Value = struct {
 		Valid bool `json:"valid"`
 		*receipt.Proven
@@ -130,7 +143,7 @@ func OfCertificate(chain *trust.Chain, v *certificate.Verified, replay *Replay) 
 		}
 	}
 	r := v.Record
-	return Report{Kind: "certificate", Value: map[string]any{
+	return Report{Kind: "certificate", Parts: Parts{Proven: proven, NotProven: notProven}, Value: map[string]any{
 		"valid": true, "kind": "certificate", "registry": chain.Name(), "epoch": r.Epoch, "head": r.Head, "checkpoint": v.Opening.Number,
 		"state_root": r.StateRoot, "quarantine_root": r.QuarantineRoot, "quarantined": v.Quarantined, "gives_up": r.GivesUp(),
 		"recomputed": replay != nil, "proven": proven, "not_proven": notProven,

@@ -157,7 +157,7 @@ func (d *Desk) outcomeOf(changes client.Bundle, results []client.Result, worst e
 		if result.Err == nil {
 			saved++
 		}
-		says := d.inWords(result)
+		says := bridge.Reword(d.inWords(result))
 		if len(changes) > 1 {
 			o.Details = append(o.Details, fmt.Sprintf("Change %d: %s", i+1, says))
 		}
@@ -166,7 +166,7 @@ func (d *Desk) outcomeOf(changes client.Bundle, results []client.Result, worst e
 		}
 	}
 	if len(results) == 0 {
-		o.Says = d.inWords(client.Result{Err: worst})
+		o.Says = bridge.Reword(d.inWords(client.Result{Err: worst}))
 	} else if len(changes) > 1 {
 		o.Says = fmt.Sprintf("%d of the %d changes are saved.", saved, len(changes))
 	}

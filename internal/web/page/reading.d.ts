@@ -257,13 +257,17 @@ export interface VerifyRequest {
 }
 
 export interface Verified {
-  /** Such as "certificate", "receipt", "notice", "fork" or "history". */
+  /** Such as "certificate", "receipt", "answer", "notice", "fork" or "history". */
   kind: string;
   /** "undone" and "undecided" are genuine files, of which what they show does not, or may not, stand. */
   outcome: "valid" | "undone" | "undecided" | "fork";
   title: string;
-  /** What `cadastre verify` prints. Keep its line breaks and indents. */
-  text: string;
+  says: string;
+  /** Findings, or an answer. Keep its line breaks and indents. */
+  text?: string;
+  entries?: Entry[];
+  proven?: string[];
+  notProven?: string[];
 }
 
 export interface ChangesRequest {

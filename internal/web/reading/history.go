@@ -62,6 +62,9 @@ func (r *Reader) history(ctx context.Context, request HistoryRequest) (History, 
 		err = answers.CheckIsHolder(ctx, c, subject)
 	}
 	if err != nil {
+		if errors.Is(err, answers.ErrNoSuchID) { // whose advice is for an auditor
+			err = fmt.Errorf("%w %s", answers.ErrNoSuchID, subject.Holder)
+		}
 		return History{}, blameInput(err)
 	}
 	h, err := c.History(ctx, subject, before, history.DefaultLimit)

@@ -147,6 +147,26 @@ func TestASavedAnswerVerifiesAndNoOtherFileDoes(t *testing.T) {
 	}
 }
 
+func TestAFileFromBeforeARecoveryIsNotValidOnAReplicasSilence(t *testing.T) {
+	r := servertest.New(t)
+	r.Member("ALICE", "10.1.0.0/16")
+	r.Describe("ALICE", entry.KindAssignment, "10.1.1.0/24", "netname", "N")
+	first := open(t, r, t.TempDir())
+	answer := *must(first.lookup(t.Context(), LookupRequest{Query: "10.1.1.1", Save: true})).Receipt
+	index := must(first.history(t.Context(), HistoryRequest{Subject: "ALICE"})).Entries[0].Index
+	receipt := bridge.Attachment{Data: must(first.client.Entry(t.Context(), index)).Marshal()}
+	if v := must(first.verify(t.Context(), VerifyRequest{File: receipt})); v.Outcome != valid || !strings.Contains(v.Entries[0].Says, "for ALICE") {
+		t.Errorf("%+v", v)
+	}
+	r.Recover(func(record *trust.Record) { record.QuarantineRoot = [32]byte{1} }) // whose verdicts no replica shows
+	for _, file := range []bridge.Attachment{receipt, answer} {
+		// This browser has not heard of the recovery.
+		if v := must(open(t, r, t.TempDir()).verify(t.Context(), VerifyRequest{File: file})); v.Outcome != undecided || !strings.Contains(v.NotProven[0], "epoch 2") {
+			t.Errorf("%+v", v)
+		}
+	}
+}
+
 func TestWarningsReachEveryTabUntilTheyEnd(t *testing.T) {
 	r, dir := servertest.Sample(t), t.TempDir()
 	active, idle := open(t, r, dir), open(t, r, dir)

@@ -3,13 +3,15 @@ package reading
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/incident/certified"
 	"meridian.example/cadastre/internal/incident/verifying"
 	"meridian.example/cadastre/internal/web/bridge"
+	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/receipt"
 )
 
 type VerifyRequest struct {
@@ -18,14 +20,22 @@ type VerifyRequest struct {
 }
 
 type Verified struct {
-	Kind    string `json:"kind"`
-	Outcome string `json:"outcome"`
-	Title   string `json:"title"`
-	Text    string `json:"text"`
+	Kind      string   `json:"kind"`
+	Outcome   string   `json:"outcome"`
+	Title     string   `json:"title"`
+	Says      string   `json:"says"`
+	Text      string   `json:"text,omitempty"`
+	Entries   []Entry  `json:"entries,omitempty"`
+	Proven    []string `json:"proven,omitempty"`
+	NotProven []string `json:"notProven,omitempty"`
 }
 
-func (r *Reader) verify(_ context.Context, request VerifyRequest) (Verified, error) {
-	// The epochs that this browser has followed show that a later recovery may have undone what the file shows.
+func (r *Reader) verify(ctx context.Context, request VerifyRequest) (Verified, error) {
+	// A thief's receipt is as genuine as any, and only the registry can tell of a recovery that came after it.
+	var unasked error
+	if file := request.File.Data; receipt.Is(file) || history.Is(file) || notice.Is(file) {
+		_, unasked = r.client.Refresh(ctx)
+	}
 	known := certified.History{Chain: r.client.Chain()}
 	for _, file := range request.Certificates {
 		c, err := parseCertificate(file.Data)
@@ -40,20 +50,8 @@ func (r *Reader) verify(_ context.Context, request VerifyRequest) (Verified, err
 	if err != nil {
 		return Verified{}, bridge.BadInput(codec.BlameFile(request.File.Name, request.File.Data, err))
 	}
-	var text strings.Builder
-	report.Print(&text)
-	v := Verified{Kind: report.Kind, Outcome: "valid", Title: fmt.Sprintf("This %s is genuine", report.Kind)}
-	switch {
-	case report.Kind == "fork":
-		v.Outcome, v.Title = "fork", "This proves that the registry has forked"
-	case verifying.IsUndone(report.Doubt):
-		v.Outcome, v.Title = "undone", v.Title+", but a recovery undid what it shows"
-	case report.Doubt != nil:
-		v.Outcome, v.Title = "undecided", v.Title+", but what it shows may not stand"
-		fmt.Fprintf(&text, "\n%s\n", sentence(report.Doubt.Error()))
-	}
-	v.Text = text.String()
-	return v, nil
+	v := verification{ctx: ctx, client: r.client, known: known, isOnline: unasked == nil}
+	return v.show(report), ctx.Err()
 }
 
 func (r *Reader) check(known certified.History, file bridge.Attachment) (none verifying.Report, _ error) {

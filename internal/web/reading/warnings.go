@@ -104,7 +104,7 @@ func (b *warningBook) list(context.Context, bridge.Nothing) (Warnings, error) {
 		return Warnings{}, err
 	}
 	if err := errors.Join(b.client.Reread(), b.save()); err != nil { // which must hide no alarm
-		all = append(all, Warning{Kind: "alarm", Title: "This browser's storage has failed", Text: fmt.Sprintf("The page may miss a warning, or a registry that goes back: %v.", err)})
+		all = append(all, Warning{Kind: "alarm", Title: "This browser's storage has failed", Text: bridge.Reword(fmt.Sprintf("The page may miss a warning, or a registry that goes back: %v.", err))})
 	}
 	if order := b.fence(); order != nil {
 		all = append(all, Warning{Kind: "fence", Title: "The trustees have stopped the registry's writes", Text: order.Warning(),

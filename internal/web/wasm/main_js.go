@@ -22,7 +22,7 @@ const memoryDir = "/memory"
 func main() {
 	calls, err := open(js.Global().Get("site"))
 	if err != nil {
-		post(map[string]any{"stopped": fmt.Sprintf("The page could not start: %v.", err)})
+		post(map[string]any{"stopped": bridge.Reword(fmt.Sprintf("The page could not start: %v.", err))})
 		return
 	}
 	s := &server{calls: calls}
@@ -84,7 +84,7 @@ func (s *server) take(message js.Value) {
 		defer s.cancels.Delete(id)
 		reply, err := s.run(ctx, message.Get("name").String(), message.Get("request").String())
 		if err != nil {
-			post(map[string]any{"id": id, "kind": string(bridge.KindOf(err)), "message": err.Error()})
+			post(map[string]any{"id": id, "kind": string(bridge.KindOf(err)), "message": bridge.Reword(err.Error())})
 			return
 		}
 		post(map[string]any{"id": id, "reply": string(reply)})

@@ -1,10 +1,11 @@
 // Checks a file that somebody was given.
 
 import { call } from "../bridge.js";
-import { card, folded, heading, hint, notice, quoted } from "../ui/blocks.js";
+import { card, facts, folded, heading, hint, list, notice, p, quoted } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
 import { contentOf, dropZone } from "../ui/files.js";
 import { fileField } from "../ui/forms.js";
+import { entriesView } from "../views/entries.js";
 
 /** @type {Record<import("../reading.js").Verified["outcome"], import("../ui/blocks.js").Tone>} */
 const tones = { valid: "good", undecided: "warning", undone: "danger", fork: "danger" };
@@ -15,7 +16,7 @@ async function attachment(file) {
 }
 
 /**
- * Lays out what `cadastre verify` prints, so that a line keeps its indent when it wraps.
+ * Lays out lines of text, so that a line keeps its indent when it wraps.
  * @param {string} text
  */
 function report(text) {
@@ -32,15 +33,39 @@ export const verify = () => {
   const certificates = fileField("Certificates", { multiple: true, help: "Choose these first, and then the receipt or the saved answer." });
   /** @param {File} file */
   const act = async (file) => {
-    const { outcome, title, text } = await call("verify", {
+    const {
+      outcome,
+      title,
+      says,
+      text = "",
+      entries = [],
+      proven = [],
+      notProven = [],
+    } = await call("verify", {
       file: await attachment(file),
       certificates: await Promise.all(Array.from(certificates.control.files ?? [], attachment)),
     });
-    return [notice(tones[outcome], title, hint(quoted(file.name))), card("What it shows", report(text))];
+    const basis = facts([
+      ["Proven", list(proven)],
+      ["Not proven", list(notProven)],
+    ]);
+    return [
+      notice(
+        tones[outcome],
+        title,
+        p(says),
+        hint(quoted(file.name)),
+        outcome === "undecided" ? basis : basis && folded("What was proven", basis),
+      ),
+      (text.trim() !== "" || entries.length > 0) && card("What it shows", text.trim() && report(text), entriesView(entries)),
+    ];
   };
   return [
-    heading("Verify a file", "Check a receipt, a saved answer, a recovery’s certificate or a notice. The file does not leave this device."),
+    heading(
+      "Verify a file",
+      "Check a receipt, a saved answer, a recovery’s certificate or a notice. The file stays on this device, and the registry is asked whether it still stands.",
+    ),
     dropZone({ label: "Choose a file to verify", doing: "Checking the file", act }),
-    folded("Ask whether a recovery undid it", certificates.node),
+    folded("Judge it by a recovery’s certificate", certificates.node),
   ];
 };
