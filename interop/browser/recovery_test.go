@@ -76,7 +76,6 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 	for kind, file := range map[string]string{"certificate": certificate, "notice": found[0]} {
 		b.choose("Choose a file to verify", file)
 		b.sees("This " + kind + " is genuine")
-		b.unfold()
 		b.sees("the trustees signed", "That the verdicts")
 		b.lacks("cadastre verify")
 		b.inspect("verify-" + kind)

@@ -50,13 +50,7 @@ export const verify = () => {
       ["Not proven", list(notProven)],
     ]);
     return [
-      notice(
-        tones[outcome],
-        title,
-        p(says),
-        hint(quoted(file.name)),
-        outcome === "undecided" ? basis : basis && folded("What was proven", basis),
-      ),
+      notice(tones[outcome], title, p(says), hint(quoted(file.name)), basis),
       (text.trim() !== "" || entries.length > 0) && card("What it shows", text.trim() && report(text), entriesView(entries)),
     ];
   };
