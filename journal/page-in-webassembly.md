@@ -83,3 +83,21 @@ From a base the same list took 0.5 to 1.2 s.
 - If a base was promised and the mirrors withhold it, the command goes on with the whole log. The page stops, and says what that would cost.
 - At first any gap in the base made the list "not proven complete". In a real registry that was every imported holder, because only the replicas list imported assignments.
   Those can alter a mark, and hide no entry, so the page now says just that. A warning that every member always sees would teach them to pass over the true one.
+
+## What a test by use found
+
+A second model used the page on an imported AFRINIC file, through a theft and a recovery. Each of these was seen before it was fixed.
+
+| What the page did | Why | Now |
+|---|---|---|
+| Called a saved change refused | Chromium sends a POST again if a reused connection breaks, and the second copy met a busy replica | In a browser, a request that is turned away unread leaves its change in doubt |
+| Showed a thief's undone receipt in green | It checked files offline, as the command does, and a fresh browser knows of no recovery | It asks for the newest epoch, and for the proven verdict |
+| Said "Saved" of an old route that had since been removed | Only a change in doubt was checked for later writes | So is any whose receipt is older than its submission |
+| Listed no changes while the replicas were stopped | It began with a lookup of the holder | An id is enough |
+| Ran out of memory on 45 MB of empty JSON objects | Only bytes were limited | Values are too |
+
+To doubt every refusal in a browser would have been simpler than the first fix, but each mistyped form would then have left a notice to settle.
+A replica that judges a change has first looked for its receipt.
+
+Messages that name commands are reworded by one table, with a test that each original still exists. Splitting each at its source, as `precheck.Stop` does,
+would not reach the refusals of a leader of an older release.

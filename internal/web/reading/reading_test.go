@@ -139,7 +139,10 @@ func TestASavedAnswerVerifiesAndNoOtherFileDoes(t *testing.T) {
 	if v := must(reader.verify(t.Context(), VerifyRequest{File: saved})); v.Outcome != "valid" || !strings.Contains(v.Text, "ALPHA") {
 		t.Errorf("%+v", v)
 	}
-	for want, file := range map[string][]byte{"is empty": nil, "not UTF-8": {0xff}, "not a receipt": []byte("{}"), "": bytes.Replace(saved.Data, []byte("registry.example"), []byte("registry.exampla"), 1)} {
+	for want, file := range map[string][]byte{
+		"more than a page can hold": bytes.Repeat([]byte("{},"), mostValues+1),
+		"is empty":                  nil, "not UTF-8": {0xff}, "not a receipt": []byte("{}"), "": bytes.Replace(saved.Data, []byte("registry.example"), []byte("registry.exampla"), 1),
+	} {
 		_, err := reader.verify(t.Context(), VerifyRequest{File: bridge.Attachment{Name: "file", Data: file}})
 		if err == nil || bridge.KindOf(err) != bridge.Input || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got: %v", want, err)

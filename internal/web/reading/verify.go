@@ -1,6 +1,7 @@
 package reading
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -13,6 +14,9 @@ import (
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/receipt"
 )
+
+// mostValues bounds the JSON values in a file, since each can take a hundred times its text in memory.
+const mostValues = 1 << 20
 
 type VerifyRequest struct {
 	File         bridge.Attachment   `json:"file"`
@@ -31,6 +35,11 @@ type Verified struct {
 }
 
 func (r *Reader) verify(ctx context.Context, request VerifyRequest) (Verified, error) {
+	for _, file := range append([]bridge.Attachment{request.File}, request.Certificates...) {
+		if bytes.Count(file.Data, []byte(",")) > mostValues {
+			return Verified{}, bridge.BadInput(fmt.Errorf("%s lists more than a page can hold: check it with `cadastre verify`", file.Name))
+		}
+	}
 	// A thief's receipt is as genuine as any, and only the registry can tell of a recovery that came after it.
 	var unasked error
 	if file := request.File.Data; receipt.Is(file) || history.Is(file) || notice.Is(file) {
