@@ -86,7 +86,7 @@ From a base the same list took 0.5 to 1.2 s.
 
 ## What a test by use found
 
-A second model used the page on an imported AFRINIC file, through a theft and a recovery. Each of these was seen before it was fixed.
+The page was used on an imported AFRINIC file, through a theft and a recovery. Each of these was seen before it was fixed.
 
 | What the page did | Why | Now |
 |---|---|---|
