@@ -181,6 +181,7 @@ func (c *Check) faultOf(ctx context.Context, id trust.BaseID, want *note) string
 	got, err := c.Finder.Describe(ctx, id)
 	switch {
 	case errors.Is(err, bases.ErrVersion):
+		c.Log.Printf("WARNING: this release cannot judge the base at entry %d, which is of a later version: upgrade, and audit again", id.Size)
 		return ""
 	case err != nil:
 		return "the log gives another digest"
