@@ -83,7 +83,7 @@ Half were ready after 97 s, and the tail of 237 s is one trustee's link. The 81 
 
 **What stands in the way** is that link, busy for 89% of the phase with entries of which two thirds are signatures. Only fewer bytes can gain more than a quarter. In the stop, it is round trips: 7.8 s of the last three phases' 13.1.
 
-## The full size was not reached
+## A first try at the full size
 
 Its log takes 62 GB, and neither machine had the room. A trustee's work does not depend on the log's age, so one year at the full rate was tried: 100 million changes and 4 million records, on 00285449. **The borrowed machine was lost before the end, with its files.** The cause is unknown. It had 43 GiB free at the last reading, 26 minutes into the clock, which showed this:
 
@@ -101,6 +101,57 @@ Two things there deserve a look:
 - The operator's disk of 7.8 GB had no room for its own copy, so it pulled the log of 10 GB three times: for the audit, the ruling, and the check before the fence. At full size that would be half an hour.
 - While the lying mirror lived, a party that only followed the log pulled 1.3 MB a second, and the operator 4.6. After its death they pulled 0.13 and 0.8. The cause was not looked for.
 
+## The full size
+
+Release 0.16.0's `cadastre`, with files carried by hand, on 600 million changes, 4 million records and a log of 64.4 GB. The 32 cores were shared with builds and tests, under a load of 60 to 250, and the run had the highest priority.
+It took **2,794 s, or 46.6 minutes**, against a limit of 2,562 for 4,803 MB. Writes stopped for **16.3 s**. All 555,480 updates were saved, in 140 ms, and the slowest 1% in over 360.
+
+| Phase | Party | Done at | Computing | On link | On disk | CPU s (of cores) | MB in, out (of link) | Disk MB, I/O wait | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| get ready, 2770.8 s | operator | 1025.6 | 952.4 | 406.6 | 1.2 | 6901.2 (31%) | 68701.9, 1776.2 (20%) | 20705, 14.5 | trustee-3 1323.4, replies 87.2 |
+|  | trustee-1 | 1101.1 | 432.7 | 601.9 | 1.6 | 880.5 (8%) | 7624.8, 8.4 (22%) | 6532, 6.0 | trustee-3 1353.9, operator 380.6, replies 0.1 |
+|  | trustee-2 | 1142.8 | 308.9 | 1109.5 | 0.2 | 640.7 (6%) | 6952.8, 4.1 (40%) | 4199, 2.0 | trustee-3 1342.3, operator 8.4, replies 1.5 |
+|  | trustee-3 | 2770.8 | 62.6 | 2672.6 | 0.0 | 429.1 (4%) | 5032.3, 0.5 (97%) | 1774, 2.5 | replies 27.2, operator 8.3 |
+| fence and draft, 11.9 s | operator | 2782.8 | 8.5 | 0.0 | 0.0 | 17.3 (18%) | 1.9, 0.9 (0%) | 167, 0.6 | replies 3.4 |
+| check and sign, 6.5 s | trustee-1 | 2784.2 | 5.5 | 0.2 | 0.0 | 7.2 (28%) | 1.2, 1.0 (1%) | 0, 0.0 | replies 0.4, trustee-3 0.4 |
+|  | trustee-2 | 2784.9 | 4.9 | 0.4 | 0.0 | 6.4 (25%) | 1.2, 1.0 (3%) | 0, 0.0 | replies 0.9, trustee-3 0.4 |
+|  | trustee-3 | 2789.3 | 1.5 | 1.4 | 0.0 | 2.0 (8%) | 1.6, 1.0 (13%) | 0, 0.0 | replies 3.6 |
+| open and serve, 4.6 s | operator | 2792.6 | 0.7 | 0.0 | 0.0 | 0.7 (2%) | 0.4, 5.9 (1%) | 0, 0.0 | replies 2.6, replica 1.2 |
+
+| Party | MB pulled | Peak MiB | Peak MB on disk |
+|---|---|---|---|
+| Operator | 69,598 | 6,679 of 32,768 | 71,698 |
+| 100 Mbit/s | 7,627 | 6,583 of 12,288 | 11,148 of 20,000 |
+| 50 Mbit/s | 6,955 | 6,046 | 11,172 |
+| 15 Mbit/s | 5,035 | 6,039 | 9,106 |
+| The sitting, at 15 Mbit/s | 2,964, and 1,839 sent | 5,508 | 7,550 |
+
+The fixed costs that made a hundredth take three times its limit are 9% here. The slowest link was busy for 97% of the wait, and the liar and the kill together cost it under 230 MB. The others were ready after 19 minutes, of which the operator's first audit took 16.
+**So the goal of 35 minutes cannot be met with these bytes.** The guess from the first try, 48 minutes, was close. Its memory was not: a trustee holds two states under a ruling, and the first try was lost before the readings could show that.
+
+The stop is longer than at a tenth because the operator computes for 3.4 s between its last replay and the record. The trustees' slowest check took 6.5 s, as at a tenth.
+
+**The sitting took 44.2 minutes:** 4 for the base, 23 for the entries, and 17 to send the mirrors four bases. It had the most to do, as the last of its quorum. Its vouches were published after 27 minutes.
+The first sitting, on all cores and with no link, replayed 551 million changes in 112 s. It peaked at about 8 GB of memory and 12 GB of disk.
+
+**What did not go well came after the clock.** A member's `watch` from before the incident was stopped after 3 minutes and 192 MB, and so was a bystander's whole history, after 11 MB. The victim's took 95 s and 15.5 MB.
+
+### How it was made to fit
+
+The log left 12 GB of disk, and the run could have 55 GB of memory. It peaked at 47, with its files in memory.
+
+| What | Its size | Where it went |
+|---|---|---|
+| The operator's copy, and the new replica's | 64 GB each | In memory, where `--link-copies` replaces each segment by a link to the mirrors' once it has been downloaded and written. |
+| Each trustee's directory | Up to 11 GB | A tmpfs of 20 GB, linked likewise. A script shrank it each second by what the links had freed, so the kernel enforced the limit on all that was written. Nothing enforced the 12 GiB but `GOMEMLIMIT`. |
+| The first sitting's 16 bases | 9 GB for each sitter and mirror | One directory for the three sitters. The mirrors got only the pieces that a check can use. |
+| The timed sitting's mirrors | 1.8 GB of bases each, and 1.6 of index that they build again | The script linked equal files. |
+
+Wrong guesses:
+
+- The generator asked for 109 GB, since it counted every attack but the standard one at 175 bytes a change.
+- The first sitting was expected to take a quarter of an hour, and the copying of its pieces no time. The copy packs them tightly, which took three minutes a base on one core, and cost a restart.
+
 ## With 3.3 times the history
 
 Six years of 20 million changes and 400,000 records, against twenty of 66 million and 440,000. Both ran at once on the loaded machine, in 180 and 266 s.
@@ -115,7 +166,8 @@ What a trustee needs did not grow, but for the larger state: 200 MB, then 212. *
 
 ## How the past is staged
 
-- **Sittings** run against witnesses and mirrors that are cut back to that day. They share the history's segments by hard link, so a day costs under ten seconds to set up. Only the mirrors' folders of bases are carried on. Three are held, and not 24: the first reads the whole log, as an existing registry's does, and the base in use is then one that was computed from a base.
+- **Sittings** run against witnesses and mirrors that are cut back to that day. They share the history's segments by hard link, so a day costs under half a minute to set up. Only a folder of bases is carried on. Three are held, or two at full size, and not 24: the first reads the whole log, as an existing registry's does, and the base in use is then one that was computed from a base.
+- **The timed sitting** is the last trustee's again, from an empty directory, before that day's mirrors as two trustees had left them. It runs beside the incident, since it takes as long.
 - **The upkeep and the updates** are real, at a replica that goes on from the generated log. So the head is not known beforehand. The judge takes it from the recovery, demands every receipt and nothing unsent inside it, and applies those changes to the planted state by the plain rules.
 - **Days are shares of the log.** Stretching the simulated clock to six years at any size was considered and not built. A burst of 2,000 changes would then outlast a transfer's 30 days in a small history, and the witnesses' clocks would not shrink with it.
 - **Faults go by the slowest trustee's bytes,** and not by the clock, so they strike at the same point at any size and speed.
