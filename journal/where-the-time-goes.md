@@ -127,9 +127,9 @@ It took **2,794 s, or 46.6 minutes**, against a limit of 2,562 for 4,803 MB. Wri
 | The sitting, at 15 Mbit/s | 2,964, and 1,839 sent | 5,508 | 7,550 |
 
 The fixed costs that made a hundredth take three times its limit are 9% here. The slowest link was busy for 97% of the wait, and the liar and the kill together cost it under 230 MB. The others were ready after 19 minutes, of which the operator's first audit took 16.
-**So the goal of 35 minutes cannot be met with these bytes.** The guess from the first try, 48 minutes, was close. Its memory was not: a trustee holds two states under a ruling, and the first try was lost before the readings could show that.
+**So the goal of 35 minutes cannot be met with these bytes.** The guess from the first try, 48 minutes, was close. Its readings of memory were not: the peaks are nearly twice those.
 
-The stop is longer than at a tenth because the operator computes for 3.4 s between its last replay and the record. The trustees' slowest check took 6.5 s, as at a tenth.
+Of the stop, the operator took 5.2 s to draft the record, the slowest trustee 6.5 to check it, and the opening 4.6.
 
 **The sitting took 44.2 minutes:** 4 for the base, 23 for the entries, and 17 to send the mirrors four bases. It had the most to do, as the last of its quorum. Its vouches were published after 27 minutes.
 The first sitting, on all cores and with no link, replayed 551 million changes in 112 s. It peaked at about 8 GB of memory and 12 GB of disk.
