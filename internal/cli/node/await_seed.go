@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"time"
 
 	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/crypto/keyfile"
@@ -49,6 +50,7 @@ func (f *replicaFlags) awaitSeed(ctx context.Context, cfg *replica.Config) error
 	if err != nil {
 		return fmt.Errorf("--peer-listen: %w", err)
 	}
+	cfg.AwaitedSince = time.Now()
 	cfg.Logger.Info("waiting for the seed", "seed", cfg.Seed, "log_key", logKey.Public())
 	receiver := delivery.Receiver{Seed: cfg.Seed, Key: cfg.Key, LogKey: logKey, Logger: cfg.Logger, Arriving: release}
 	receiver.Check = func(dir string) error {

@@ -67,6 +67,9 @@ func (r *Replica) View() *server.View {
 	return r.view.Load()
 }
 
+// Stalled implements server.Backend. The checkpoint that a replica loads at its start does not show that any are coming.
+func (r *Replica) Stalled() bool { return r.isQuiet() || !r.raftStatus().EverLed }
+
 // ReadHashes implements server.Backend.
 func (r *Replica) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 	return server.LogReader{Log: r.archive.Log}.ReadHashes(indexes)

@@ -85,7 +85,7 @@ func (r *readiness) beginServing() {
 
 // stopServing is for a replica that lacks saved history. One that gets checkpoints is only a round behind, and goes on.
 func (r *readiness) stopServing() {
-	if r.Stalled() {
+	if r.isQuiet() {
 		r.serving.Store(false)
 	}
 }
@@ -117,7 +117,7 @@ func (r *Replica) newLagWatch() *lagWatch {
 // vouches reports whether a starting peer may take this replica's checkpoint for the newest.
 // One that is cut off may be behind cosigners that the peer can reach.
 func (r *readiness) vouches() bool {
-	return r.serving.Load() && !r.lag.withholdsReads() && !r.unsure.Load() && !r.Stalled()
+	return r.serving.Load() && !r.lag.withholdsReads() && !r.unsure.Load() && !r.isQuiet()
 }
 
 // awaitWitnessed returns once the replica has what the cosigners within reach have seen.

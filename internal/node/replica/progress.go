@@ -109,5 +109,5 @@ func (p *progress) presentRules() uint32 {
 
 func (p *progress) stale() bool { return time.Since(p.published.Load().at) >= staleAfter }
 
-// Stalled implements server.Backend.
-func (p *progress) Stalled() bool { return time.Since(p.published.Load().at) >= quietAfter }
+// isQuiet reports whether checkpoints have stopped coming.
+func (p *progress) isQuiet() bool { return time.Since(p.published.Load().at) >= quietAfter }

@@ -42,6 +42,8 @@ type Config struct {
 	// SeedState, if set, yields what the state file of Seed holds, or is closed
 	// without. That spares reading the file. The replica checks it all the same.
 	SeedState <-chan *state.State
+	// AwaitedSince, if set, is when this process took the address of Private, to wait there for its seed.
+	AwaitedSince time.Time
 	// LogKeys returns the log keys at hand. It is called again for each epoch.
 	LogKeys func() ([]*sig.PrivateKey, error)
 
@@ -287,6 +289,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 		Group: r.group, Machine: machine{r}, Logger: r.log, CompactEvery: r.cfg.compactEvery,
 		Replacements: r.surveyor.witnessedReplacements,
 		Blanker:      blanker{erased: r.archive.Documents.Erased, saved: eraser.savedTree},
+		SilentSince:  r.cfg.AwaitedSince,
 		MaySucceed:   r.seekLeftovers,
 		Overloaded:   r.outbox.isOverloaded,
 		Pressed:      func() bool { return r.roundTimes.Load().Pressed() },

@@ -141,7 +141,7 @@ func TestHungWitnessesDoNotHoldUpADiskThatHasTheOpenRound(t *testing.T) {
 		peek(req) // or the server would not notice that the caller has gone
 		return name == "mirror" || sleep.For(req.Context(), time.Hour)
 	}))
-	g.eventually("no peer vouches", func() bool { return g.at((restarted+1)%3).Stalled() && g.at((restarted+2)%3).Stalled() })
+	g.eventually("no peer vouches", func() bool { return g.at((restarted+1)%3).isQuiet() && g.at((restarted+2)%3).isQuiet() })
 	g.kill(restarted)
 	g.start(restarted)
 	r := g.at(restarted)

@@ -74,7 +74,10 @@ func (l *list) Lead(ctx context.Context, lead *Leadership) {
 
 func (*list) Held() uint64 { return 0 }
 
-func (l *list) Witnessed(context.Context) (mark, term uint64, err error) {
+func (l *list) Witnessed(ctx context.Context) (mark, term uint64, err error) {
+	if hook := l.group.beforeWitnessed.Load(); hook != nil {
+		(*hook)(ctx, l)
+	}
 	if l.group.witnessesDown.Load() {
 		return 0, 0, errors.New("no witness quorum")
 	}
@@ -109,6 +112,8 @@ type testGroup struct {
 	logged        logText
 	// beforeSnapshot, if set, can hold a snapshot up or fail it.
 	beforeSnapshot atomic.Pointer[func(*list) error]
+	// beforeWitnessed, if set, can hold up the witnesses' answer.
+	beforeWitnessed atomic.Pointer[func(context.Context, *list)]
 }
 
 func newTestGroup(t *testing.T, size int) *testGroup {

@@ -114,7 +114,7 @@ func (s *session) fetchFromHolders(term uint64, floor position) (_ logCopy, ok b
 // anotherHasCopied reports whether a replica has reached the floor since the survey.
 // That replica can lead, and may need the vote that this node cannot give while it copies.
 func (s *session) anotherHasCopied(floor position) bool {
-	return slices.ContainsFunc(s.askPeers(), func(r report) bool {
+	return s.anyReports(func(r report) bool {
 		return !r.Last.behind(floor) && !slices.Contains(s.holders, r.from)
 	})
 }

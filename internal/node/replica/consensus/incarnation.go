@@ -13,7 +13,16 @@ func (s *session) meet(id, name uint64) {
 	if s.names[id-1] != name {
 		s.names[id-1], s.heard[name] = name, true
 		s.forget(id)
+		close(s.met[id-1])
+		s.met[id-1] = make(chan struct{})
 	}
+}
+
+// nextStartOf returns a channel that is closed once a new incarnation of replica id has called. It can then be called too.
+func (s *session) nextStartOf(id uint64) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.met[id-1]
 }
 
 // receive takes a frame from replica id. The caller holds s.mu.

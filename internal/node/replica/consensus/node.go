@@ -74,6 +74,8 @@ type Config struct {
 	Overloaded func() bool
 	// Replacements, if set, returns what a leader has left with parties outside the group, for Node.Recall. It may block until ctx ends.
 	Replacements func(ctx context.Context) [][]byte
+	// SilentSince, if set, is a time since which no process has answered as this node. Its first survey need not wait again for that time.
+	SilentSince time.Time
 
 	// CompactAfter is the number of entries between snapshots; 0 means 1,000.
 	CompactAfter int
@@ -167,6 +169,8 @@ type Status struct {
 
 	// AppliedTerm is the term of the last entry that the machine has finished.
 	AppliedTerm uint64 `json:"-"`
+	// EverLed means that the node has known a leader since it was made.
+	EverLed bool `json:"-"`
 
 	// Since is when Leader last changed. Reign ends when Leader or Term next does.
 	Since time.Time       `json:"-"`
@@ -189,6 +193,7 @@ func (n *Node) setStatus(next Status) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	next.Since, next.Reign = n.status.Since, n.status.Reign
+	next.EverLed = n.status.EverLed || next.Leader != 0
 	if next.Leader != n.status.Leader {
 		next.Since = time.Now()
 		n.cfg.Logger.Info("leader changed", "leader", next.Leader, "term", next.Term)

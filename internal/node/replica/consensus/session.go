@@ -51,8 +51,13 @@ type session struct {
 	publish func(Status)
 	starts  *atomic.Uint64 // see [Node.Starts]
 	disk    *DiskTimer
-	vain    vainWaits // as they were when the session began
-	holders []uint64  // the other replicas whose logs set the floor
+	vain    vainWaits   // as they were when the session began
+	holders []uint64    // the other replicas whose logs set the floor
+	leaping atomic.Bool // see [report]
+	// firstTurn is this node's turn to stand, from 1, among those that its survey heard.
+	firstTurn uint64
+	// silentSince is [Config.SilentSince] in a node's first session, and then zero.
+	silentSince time.Time
 	// arriving is the frame that is being read from each replica, by number - 1.
 	arriving []atomic.Pointer[arrival]
 	busy     atomic.Pointer[time.Time] // when the machine began its present command
@@ -60,9 +65,10 @@ type session struct {
 	mu       sync.Mutex
 	raft     *raft.RawNode // nil until the survey ends
 	log      outline
-	whole    wholeLog // what log outlines, for others to copy
-	floor    position // this node supports no log behind it
-	names    []uint64 // each replica's incarnation as last met, by number - 1
+	whole    wholeLog        // what log outlines, for others to copy
+	floor    position        // this node supports no log behind it
+	names    []uint64        // each replica's incarnation as last met, by number - 1
+	met      []chan struct{} // see nextStartOf
 	heard    map[uint64]bool
 	inbound  map[uint64]net.Conn
 	voidTerm uint64 // an election whose votes may include a forgotten one
@@ -88,7 +94,12 @@ func (n *Node) newSession(parent context.Context, store *store) *session {
 	for _, id := range s.Group.Others() {
 		s.outbox[id] = make(chan frame, 1024)
 	}
-	s.starts.Add(1)
+	for range s.names {
+		s.met = append(s.met, make(chan struct{}))
+	}
+	if s.starts.Add(1) == 1 {
+		s.silentSince = n.cfg.SilentSince
+	}
 	s.names[s.Group.Self()-1] = s.name
 	s.ctx, s.end = context.WithCancelCause(parent)
 	return s
@@ -178,7 +189,7 @@ func (s *session) run() error {
 			_ = s.raft.Campaign()
 		} else { // nodes that start together need not wait out an election timeout
 			// The survey took at least one of the streams' round trips.
-			s.campaignIn(s.Group.Self()+1, (streamRoundTrips-1)*s.Group.RoundTrip())
+			s.campaignIn(s.firstTurn, (streamRoundTrips-1)*s.Group.RoundTrip())
 		}
 	})
 	return s.keepTime()
@@ -330,8 +341,13 @@ func (s *session) step(m *pb.Message) {
 			return
 		}
 	}
+	term := s.raft.BasicStatus().GetTerm()
 	_ = s.raft.Step(m) // fails only for messages that Raft may ignore
 	s.noteSender(m)
+	// Nodes that leapt by themselves learn each other's terms only thus, and the highest may have had its turn.
+	if m.GetType() == pb.MsgPreVoteResp && m.GetReject() && s.raft.BasicStatus().GetTerm() > term {
+		s.campaignIn(s.firstTurn, 0)
+	}
 }
 
 // persist makes some of the library's writes durable.

@@ -1,15 +1,17 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"sync"
+	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/base/sleep"
+	"go.etcd.io/raft/v3"
+
 	"meridian.example/cadastre/internal/node/replica/lead"
 )
 
@@ -17,6 +19,10 @@ const (
 	surveyPath    = "/raft/survey"
 	surveyTimeout = 500 * time.Millisecond
 	surveyPause   = 50 * time.Millisecond
+	// meetingTime lets replicas that start together meet, since a leap costs its first leader a round.
+	meetingTime = 150 * time.Millisecond
+	// ledPatience is how long a node spares a leader, too few of whose followers answer it.
+	ledPatience = 5 * time.Second
 	// leapChoices makes equal leaps rare, and leaves room for 2^26 below the cosigners' highest term.
 	leapChoices = 1 << 16
 )
@@ -28,14 +34,19 @@ type report struct {
 	Held uint64   `json:"held"`
 	// Sure means that the replica has caught up since its own start.
 	Sure bool `json:"sure"`
+	// Led means that it leads, or follows a leader.
+	Led bool `json:"led,omitempty"`
+	// Leaping means that it lacks only the witnesses' word to end its own survey, or has had it.
+	Leaping bool `json:"leaping,omitempty"`
 
 	from uint64
 }
 
 func (s *session) report() report {
-	r := report{Term: s.store.startTerm, Last: s.log.last(), Held: s.Machine.Held(), Sure: s.caughtUp()}
+	r := report{Term: s.store.startTerm, Last: s.log.last(), Held: s.Machine.Held(), Sure: s.caughtUp(), Leaping: s.leaping.Load()}
 	if s.raft != nil {
-		r.Term = s.raft.BasicStatus().GetTerm()
+		status := s.raft.BasicStatus()
+		r.Term, r.Led = status.GetTerm(), status.Lead != raft.None
 	}
 	return r
 }
@@ -75,84 +86,123 @@ func majority(size int) int { return size/2 + 1 }
 // the absent replicas decided in private loses to what is decided from now on.
 // Replicas that lost their disks know no term, so it leaps from the witnesses' if that is higher.
 func (s *session) survey() (term uint64, floor position, err error) {
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	peers, size := s.canvass(ctx), s.Group.Size()
 	began, complained := time.Now(), time.Now()
-	for size := s.Group.Size(); ; {
-		reports := s.askPeers()
-		s.mu.Lock()
-		best := s.report()
-		s.mu.Unlock()
-		for _, r := range reports {
-			best.Term, best.Held = max(best.Term, r.Term), max(best.Held, r.Held)
-			if best.Last.behind(r.Last) {
-				best.Last = r.Last
-			}
-		}
-		s.holders = nil
-		for _, r := range reports {
-			if !r.Last.behind(best.Last) {
-				s.holders = append(s.holders, r.from)
-			}
-		}
+	var asking chan witnessesWord // nil unless a question is open
+	var word witnessesWord
+	for {
+		reports := peers.latest()
 		if conclusive(reports, size) {
+			best := s.conclude(reports)
 			return best.Term, best.Last, nil
 		}
-		why := fmt.Errorf("%d of %d other replicas answer", len(reports), size-1)
-		// The wait outlasts any lease that this node's former self gave a leader,
-		// and the calls made under it. It also lets replicas that start together meet.
-		waited := time.Since(began) > 2*s.lease()
-		if len(reports)+1 >= majority(size) && waited {
-			var heard uint64
-			heard, why = s.askWitnesses(max(best.Last.Mark, best.Held))
-			if why == nil {
+		switch {
+		case !s.mayLeap(reports, began):
+			word = witnessesWord{}
+			s.leaping.Store(false)
+		case word.about != nil && word.err == nil:
+			if time.Since(word.at) >= s.deference(reports) {
 				s.Logger.Warn("joining on the witnesses' word", "replicas_answering", len(reports))
-				return leap(max(best.Term, heard), rand.Uint64()), best.Last, nil
+				best := s.conclude(slices.Concat(reports, word.about))
+				return leap(max(best.Term, word.term), rand.Uint64()), best.Last, nil
 			}
+		case asking == nil && time.Since(word.at) >= surveyPause:
+			answer := make(chan witnessesWord, 1)
+			s.wg.Go(func() { answer <- s.askWitnesses(ctx, reports) })
+			asking = answer
+			s.leaping.Store(word.err == nil)
 		}
 		if time.Since(complained) > 5*time.Second {
 			complained = time.Now()
-			s.Logger.Warn("cannot vote yet: start more replicas", "cause", why)
+			s.Logger.Warn("cannot vote yet: start more replicas", "cause", cmp.Or(word.err, fmt.Errorf("%d of %d other replicas answer", len(reports), size-1)))
 		}
-		if !sleep.For(s.ctx, surveyPause) {
-			return 0, position{}, s.ctx.Err()
+		select {
+		case word = <-asking:
+			asking = nil
+		case <-peers.changed:
+		case <-time.After(surveyPause):
+		case <-ctx.Done():
+			return 0, position{}, ctx.Err()
 		}
 	}
+}
+
+// deference is how long this node puts its leap off, where a majority is about to have a leader without it.
+func (s *session) deference(reports []report) time.Duration {
+	first := 0
+	for _, r := range reports {
+		if r.Sure || r.Leaping && r.from < s.Group.Self() {
+			first++
+		}
+	}
+	if first < majority(s.Group.Size()) {
+		return 0
+	}
+	return s.Group.Patience(surveyTimeout)
+}
+
+// mayLeap reports whether a survey that began at a time may end on the witnesses' word.
+func (s *session) mayLeap(reports []report, began time.Time) bool {
+	// This outlasts any lease that this node's former self gave a leader, and the calls made under it.
+	unbound := time.Since(cmp.Or(s.silentSince, began)) > 2*s.lease()
+	// A leap deposes any leader. One that leads without this node has followers enough to end the survey, if they are in reach.
+	wait := meetingTime
+	if slices.ContainsFunc(reports, func(r report) bool { return r.Led }) {
+		wait = s.Group.Patience(ledPatience)
+	}
+	return len(reports)+1 >= majority(s.Group.Size()) && unbound && time.Since(began) > wait
+}
+
+// highest returns the highest term, position and mark among this node's own and the reports'.
+func (s *session) highest(reports []report) report {
+	s.mu.Lock()
+	best := s.report()
+	s.mu.Unlock()
+	for _, r := range reports {
+		best.Term, best.Held = max(best.Term, r.Term), max(best.Held, r.Held)
+		if best.Last.behind(r.Last) {
+			best.Last = r.Last
+		}
+	}
+	return best
+}
+
+// conclude is highest, and notes who holds the longest log and whose turn it is to stand.
+func (s *session) conclude(reports []report) report {
+	best := s.highest(reports)
+	var ahead []uint64
+	for _, r := range reports {
+		if !r.Last.behind(best.Last) && !slices.Contains(s.holders, r.from) {
+			s.holders = append(s.holders, r.from)
+		}
+		if r.from < s.Group.Self() && !slices.Contains(ahead, r.from) {
+			ahead = append(ahead, r.from)
+		}
+	}
+	s.firstTurn = uint64(len(ahead)) + 1
+	return best
 }
 
 // leap adds a random whole number of TermLeaps. So two groups that leap from one
 // old term land whole TermLeaps apart, and [lead.Leapt] sees the higher one's as new.
 func leap(term, random uint64) uint64 { return term + lead.TermLeap*(1+random%leapChoices) }
 
-// askWitnesses returns the term that they have heard, unless they have seen more than is held.
-func (s *session) askWitnesses(held uint64) (uint64, error) {
-	public, term, err := s.Machine.Witnessed(s.ctx) // it limits its own waits
-	if err == nil && public > held {
-		return 0, fmt.Errorf("witnesses have seen %d entries, but the replicas that answer hold %d", public, held)
-	}
-	return term, err
+// A witnessesWord says whether the witnesses have seen no more than this node and some others hold.
+type witnessesWord struct {
+	about []report
+	term  uint64 // that the witnesses have heard
+	at    time.Time
+	err   error
 }
 
-// askPeers returns as soon as the reports are conclusive, or else all that came in time.
-func (s *session) askPeers() (reports []report) {
-	ctx, cancel := context.WithTimeout(s.ctx, s.Group.Patience(surveyTimeout))
-	defer cancel()
-	var mu sync.Mutex
-	var wg sync.WaitGroup
-	for _, id := range s.Group.Others() {
-		wg.Go(func() {
-			r := report{from: id}
-			reply, err := s.Group.Client(id).Call(ctx, surveyPath, s.greeting())
-			if err != nil || json.Unmarshal(reply, &r) != nil {
-				s.Logger.Debug("no report", "replica", id, "cause", err)
-				return
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			reports = append(reports, r)
-			if conclusive(reports, s.Group.Size()) {
-				cancel()
-			}
-		})
+func (s *session) askWitnesses(ctx context.Context, reports []report) witnessesWord {
+	best := s.highest(reports)
+	held := max(best.Last.Mark, best.Held)
+	public, term, err := s.Machine.Witnessed(ctx) // it limits its own waits
+	if err == nil && public > held {
+		err = fmt.Errorf("witnesses have seen %d entries, but the replicas that answer hold %d", public, held)
 	}
-	wg.Wait()
-	return reports
+	return witnessesWord{reports, term, time.Now(), err}
 }

@@ -119,7 +119,7 @@ func (s *session) send(m *pb.Message) {
 // sendTo keeps a stream open to replica id.
 func (s *session) sendTo(id uint64, outbox chan frame) {
 	for pauses := retry.Doubling(redialPause, 5*redialPause); s.ctx.Err() == nil; {
-		began := time.Now()
+		began, started := time.Now(), s.nextStartOf(id)
 		err := s.stream(id, outbox)
 		s.Logger.Debug("stream ended", "replica", id, "cause", err)
 		lasted := time.Since(began) > silence
@@ -129,8 +129,12 @@ func (s *session) sendTo(id uint64, outbox chan frame) {
 		s.do(func() { s.raft.ReportUnreachable(id) })
 		if lasted {
 			pauses.Reset()
-		} else {
-			pauses.Wait(s.ctx)
+			continue
+		}
+		select {
+		case <-started:
+		case <-time.After(pauses.Next()):
+		case <-s.ctx.Done():
 		}
 	}
 }
