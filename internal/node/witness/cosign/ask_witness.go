@@ -81,6 +81,9 @@ func (a *asker) advanceRequest(r *Round, wants tally.Wants, need []uint64) (req 
 	a.whereabouts.Sent(r.Signed.Size)
 	a.mu.Unlock()
 
+	if before := r.before.Load(); escrow == nil && (before == nil || !a.wants(before).Cosignature) {
+		req.Held = earlier
+	}
 	step := func(note *checkpoint.Signed) *gate.Step {
 		s := &gate.Step{Note: note}
 		for _, old := range slices.Backward(sizes) {

@@ -20,6 +20,10 @@ type AdvanceRequest struct {
 	Escrowed *Step `json:"escrowed,omitempty"` // a note to store and cosign
 	Vote     *Step `json:"vote,omitempty"`     // a checkpoint to vote for
 	Term     Term  `json:"term,omitzero"`      // for Vote: see [NewVoteTerm]
+
+	// Held is not sent. It is a checked note that the witness is thought to hold, and whose cosignature the
+	// caller does not need. A reply that shows it is not checked again, and gives neither Escrow nor Cosignature.
+	Held *checkpoint.Signed `json:"-"`
 }
 
 // A Step is a note, with proofs from the sizes at which its sender expects the witness to be.
@@ -138,7 +142,7 @@ func (r AdvanceReply) Verify(e *trust.Epoch, from trust.Cosigner, req AdvanceReq
 			p.Vote = &vote
 		}
 	}
-	if r.Last == nil {
+	if r.Last == nil || req.holds(r.Last) {
 		return p, nil
 	}
 	if line, ok := from.NoteKey().Find(r.Last.Checkpoint, r.Last.Signatures); ok {
@@ -157,11 +161,15 @@ func (r AdvanceRequest) logged(e *trust.Epoch, note *checkpoint.Signed) (checkpo
 	if note == nil {
 		return e.Record.Head, nil
 	}
-	if r.Vote.isOf(note) || r.Escrowed.isOf(note) {
+	if r.Vote.isOf(note) || r.Escrowed.isOf(note) || r.holds(note) {
 		return note.Tree, nil
 	}
 	_, err := e.CheckLog(note)
 	return note.Tree, err
+}
+
+func (r AdvanceRequest) holds(note *checkpoint.Signed) bool {
+	return r.Held != nil && r.Held.Checkpoint == note.Checkpoint
 }
 
 // isOf reports whether there is a step, and it has the checkpoint of note.
