@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"meridian.example/cadastre/sig"
 )
 
@@ -70,13 +72,21 @@ func (k Key) Verify(c Checkpoint, s Signature) bool {
 		return false
 	}
 	if k.Type == LogKey {
-		return ed25519.Verify(k.Public[:], c.Text(), s.Data)
+		return verify(k.Public, c.Text(), s.Data)
 	}
 	if len(s.Data) != 8+ed25519.SignatureSize {
 		return false
 	}
 	seconds := binary.BigEndian.Uint64(s.Data)
-	return seconds <= math.MaxInt64 && ed25519.Verify(k.Public[:], cosignedMessage(c, seconds), s.Data[8:])
+	return seconds <= math.MaxInt64 && verify(k.Public, cosignedMessage(c, seconds), s.Data[8:])
+}
+
+// Other programs check notes with crypto/ed25519, so the rule is that package's, and not package sig's.
+var noteRule = &voi.Options{Verify: voi.VerifyOptionsStdLib}
+
+// verify gives the verdicts of [ed25519.Verify], in less time.
+func verify(key sig.PublicKey, message, signature []byte) bool {
+	return voi.VerifyWithOptions(key[:], message, signature, noteRule)
 }
 
 // Find returns k's signature among lines, if every line that claims to be k's
