@@ -2,10 +2,7 @@ package retry
 
 import (
 	"context"
-	"sync"
 	"time"
-
-	"meridian.example/cadastre/internal/base/sleep"
 )
 
 // firstPatience is how many usual limits the first try gets.
@@ -24,37 +21,39 @@ func Beside[T any](ctx context.Context, usual time.Duration, try func(context.Co
 		value T
 		err   error
 	}
-	var tries sync.WaitGroup
-	defer tries.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	trying, stop := context.WithCancel(ctx)
+	defer stop()
 	results := make(chan result, 2)
 	repeat := func(limit time.Duration, doubling bool) {
-		for ctx.Err() == nil {
-			limited, cancel := context.WithTimeout(ctx, limit)
+		for trying.Err() == nil {
+			limited, cancel := context.WithTimeout(trying, limit)
 			value, err := try(limited)
 			// A socket can notice the deadline before the context does.
 			deadline, _ := limited.Deadline()
 			cancel()
-			if err == nil || time.Now().Before(deadline) {
+			if err == nil || time.Now().Before(deadline) && trying.Err() == nil {
 				results <- result{value, err}
-				return
+				stop()
 			}
 			if doubling {
 				limit *= 2
 			}
 		}
 	}
-	tries.Go(func() { repeat(firstPatience*usual, true) })
-	tries.Go(func() {
-		if sleep.For(ctx, usual) {
-			repeat(usual, false)
-		}
+	// Nearly every call ends in time, and so needs no goroutine.
+	ended := make(chan struct{})
+	second := time.AfterFunc(usual, func() {
+		defer close(ended)
+		repeat(usual, false)
 	})
+	repeat(firstPatience*usual, true)
+	if !second.Stop() {
+		<-ended
+	}
 	select {
 	case r := <-results:
 		return r.value, r.err
-	case <-ctx.Done():
+	default:
 		var none T
 		return none, ctx.Err()
 	}
