@@ -96,7 +96,7 @@ func (a *asker) advanceRequest(r *Round, wants tally.Wants, need []uint64) (req 
 				err = failure
 			}
 		}
-		return s
+		return r.share(s)
 	}
 	if escrow != nil {
 		req.Escrowed = step(escrow)

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/node/witness/cosign/tally"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
@@ -33,6 +34,7 @@ type Round struct {
 	// mayBeTimely says that the round before became timely, if only after it was returned.
 	mayBeTimely bool
 	proofs      sync.Map // by span; most witnesses want the same one
+	steps       sync.Map // by stepKey, likewise
 
 	mu       sync.Mutex
 	tally    *tally.Tally
@@ -173,4 +175,24 @@ func (r *Round) proof(old, size uint64, prove func(old, size uint64) ([]checkpoi
 		return nil, fmt.Errorf("cannot prove consistency from its size, %d: %w", old, err)
 	}
 	return proof, nil
+}
+
+// A stepKey is a note, and the sizes from which it has proofs. None of those is 0.
+type stepKey struct {
+	note *checkpoint.Signed
+	from [gate.MaxProofs]uint64
+}
+
+// share returns a step like s, which is encoded once for all the witnesses that get it.
+func (r *Round) share(s *gate.Step) *gate.Step {
+	key := stepKey{note: s.Note}
+	for i, p := range s.Proofs {
+		key.from[i] = p.From
+	}
+	shared, ok := r.steps.Load(key)
+	if !ok {
+		s.Freeze()
+		shared, _ = r.steps.LoadOrStore(key, s)
+	}
+	return shared.(*gate.Step)
 }

@@ -30,6 +30,19 @@ type AdvanceRequest struct {
 type Step struct {
 	Note   *checkpoint.Signed `json:"note"`
 	Proofs []Proof            `json:"proofs,omitempty"`
+
+	encoded []byte // see Freeze
+}
+
+// Freeze encodes the step once, for all the requests that will share it. It must not change afterwards.
+func (s *Step) Freeze() { s.encoded = s.encode() }
+
+func (s *Step) encode() []byte {
+	if s.encoded != nil {
+		return s.encoded
+	}
+	body, _ := json.Marshal(s) // none of its types can fail
+	return body
 }
 
 // A Proof is a consistency proof from a size to its Step's note.
@@ -63,7 +76,23 @@ func (r AdvanceRequest) origin() string {
 
 // Marshal returns the request's body.
 func (r AdvanceRequest) Marshal() []byte {
-	body, _ := json.Marshal(r) // none of its types can fail
+	// Package json would scan each frozen step again.
+	var fields [][]byte
+	if r.Escrowed != nil {
+		fields = append(fields, []byte(`,"escrowed":`), r.Escrowed.encode())
+	}
+	if r.Vote != nil {
+		fields = append(fields, []byte(`,"vote":`), r.Vote.encode())
+	}
+	if r.Term != (Term{}) {
+		term, _ := json.Marshal(r.Term) // none of its types can fail
+		fields = append(fields, []byte(`,"term":`), term)
+	}
+	if len(fields) == 0 {
+		return []byte("{}")
+	}
+	body := slices.Concat(append(fields, []byte("}"))...)
+	body[0] = '{'
 	return body
 }
 
