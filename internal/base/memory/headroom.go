@@ -9,7 +9,7 @@ import (
 // mostHeadroom, unless that is under leastPercent.
 const (
 	servingPercent, leastPercent = 30, 5
-	mostHeadroom                 = 512 << 20
+	leastHeadroom, mostHeadroom  = 32 << 20, 512 << 20
 )
 
 // Serving paces the collector for the rest of a process whose heap is mostly a state. The default would
@@ -31,5 +31,7 @@ func Serving() {
 }
 
 func servingPace(live uint64) (percent int) {
-	return int(min(servingPercent, max(leastPercent, 100*mostHeadroom/max(live, 1))))
+	// A small state leaves mostly connections and their stacks, which are slow to mark.
+	small := min(100, 100*leastHeadroom/max(live, 1))
+	return int(max(small, min(servingPercent, max(leastPercent, 100*mostHeadroom/max(live, 1)))))
 }
