@@ -5,7 +5,8 @@
 #   peak       2,000 updates a second, while another process asks for 150,000 lookups
 #   disk       what the replicas write for each change
 #   overload   single updates at and past what the nodes carry on 10 cores
-#   witnesses  1,000 witnesses, of which 150 are killed, 150 frozen and 75 sign badly
+#   witnesses  1,000 witnesses, of which 150 are killed, 150 frozen and 75 sign badly: 200 updates a second, then 2,000
+#   starved    2,000 a second again, with all those nodes on 8 cores
 #
 # The first three have RECORDS records (4 million), and 12 of their 40 witnesses are killed.
 #
@@ -101,19 +102,38 @@ overload() {
 	done
 }
 
+ticks() { nodes '.replicas[] | "/proc/\(.pid)/stat"' | xargs awk '{ sum += $14 + $15 } END { print sum }'; }
+
+# among_many RATE SECONDS also says how many cores the replicas use.
+among_many() {
+	local before began
+	before=$(ticks) began=$(date +%s%3N)
+	serve --updates "$1" --duration "$2s" | outcomes
+	awk "BEGIN { printf \" %.1f cores\", ($(ticks) - $before) * 1000 / $(getconf CLK_TCK) / ($(date +%s%3N) - $began) }"
+}
+
+witnesses() { among_many 200 6 && among_many 2000 10; }
+
+# pin CORES passes over the witnesses that were killed.
+pin() { for pid in $(nodes '(.replicas, .mirrors, .witnesses)[].pid'); do taskset -apc "$1" "$pid" &>/dev/null || true; done; }
+
+starved() {
+	for pid in "${liars[@]}"; do taskset -apc 0-7 "$pid" >/dev/null; done
+	pin 0-7
+	among_many 2000 10
+	pin 0-31
+}
+
 for scene in $scenes; do
 	kind=large
-	[[ $scene != witnesses ]] || kind=many
+	[[ $scene != witnesses && $scene != starved ]] || kind=many
 	prepare $kind
 	echo "$scene, after $SECONDS s:"
 	for _ in 1 2 3; do
 		for i in "${!builds[@]}"; do
 			use $kind "$i"
 			printf %s "$i:"
-			case $scene in
-			witnesses) serve --updates 2000 --duration 10s | outcomes ;;
-			peak | disk | overload) $scene ;;
-			esac || printf ' FAILED'
+			$scene || printf ' FAILED'
 			echo
 		done
 	done

@@ -31,7 +31,7 @@ func TestFrugalLeavesThePaceAsItFoundIt(t *testing.T) {
 }
 
 func TestALargeStateGetsHalfAGibibyteOfHeadroom(t *testing.T) {
-	for live, want := range map[uint64]int{0: 30, 1 << 30: 30, 2 << 30: 25, 5 << 30: 10, 8 << 30: 6, 40 << 30: 5} {
+	for live, want := range map[uint64]int{0: 100, 64 << 20: 50, 128 << 20: 30, 1 << 30: 30, 2 << 30: 25, 5 << 30: 10, 8 << 30: 6, 40 << 30: 5} {
 		if got := servingPace(live); got != want {
 			t.Errorf("a heap of %d bytes may grow by %d%%, and not %d%%", live, got, want)
 		}
