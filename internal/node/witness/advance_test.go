@@ -1,6 +1,7 @@
 package witness_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -206,5 +207,33 @@ func TestACallWaitsForTheDiskOnceAndQuickRoundsAreThinned(t *testing.T) {
 	notes, err := store.Retained(0, checkpoint.MaxSize, 1, 100)
 	if err != nil || len(notes) != 6 { // the last of four seconds, and the first of two hours
 		t.Errorf("%d checkpoints are retained: %v", len(notes), err)
+	}
+}
+
+func TestReplyWithTheHeldNoteGivesOnlyItsTree(t *testing.T) {
+	e, nodes := voting(t)
+	for size, held := range map[uint64]bool{10: true, 9: false} {
+		req := voteFor(e, nodes[0].Cosigner, 1, log, 20)
+		req.Held = tt.Escrow(e, log.Tree(size))
+		p := advance(t, nodes[0], req)
+		if p.Vote == nil || p.Last != log.Tree(10) || (p.Cosignature == nil) != held || (p.Escrow == nil) != held {
+			t.Errorf("thought to hold size %d, it gave %+v", size, p)
+		}
+	}
+}
+
+func TestRequestIsEncodedAsPackageJSONWould(t *testing.T) {
+	e := escrowing(t).Current()
+	vote, escrow := voteFor(e, e.Config.Witnesses.Members[0], 1, log, 40), escrowed(e, log, 35)
+	for range 2 {
+		for _, req := range []gate.AdvanceRequest{{}, vote, escrow, {Vote: vote.Vote}, {Escrowed: escrow.Escrowed, Vote: vote.Vote, Term: vote.Term, Held: vote.Vote.Note}} {
+			want, err := json.Marshal(req)
+			must(t, err)
+			if got := req.Marshal(); string(got) != string(want) {
+				t.Errorf("got %s, want %s", got, want)
+			}
+		}
+		vote.Vote.Freeze()
+		escrow.Escrowed.Freeze()
 	}
 }
