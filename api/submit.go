@@ -44,7 +44,7 @@ const ReasonGroup = "another change of its group is refused"
 type SubmitReply struct {
 	Checkpoint checkpoint.Number `json:"checkpoint"`
 	Results    []Result          `json:"results"`
-	// Stalled means that the replica has had no checkpoint lately. Ask PathEnquire before sending it a change.
+	// Stalled means that the replica has had no checkpoint lately, or no leader yet. Ask PathEnquire before sending it a change.
 	Stalled bool `json:"stalled,omitempty"`
 }
 

@@ -76,7 +76,8 @@
 // a log key that the leader lacks.
 //
 // Each start assumes an old disk, so a replica takes no part in Raft until a survey (journal/consensus.md) of its
-// peers ends. That takes three current peers, or all four, or two and a quorum of witnesses.
+// peers ends. That takes three current peers, or all four, or two and a quorum of witnesses. The last way deposes
+// any leader, so a replica puts it off while the others have one, or are about to (journal/first-leader.md).
 //
 // # Holds
 //

@@ -54,6 +54,8 @@ type session struct {
 	vain    vainWaits   // as they were when the session began
 	holders []uint64    // the other replicas whose logs set the floor
 	leaping atomic.Bool // see [report]
+	// leapt is the term that the survey leapt to, or 0. Peers hear it before it is stored, or they might elect a leader below it.
+	leapt atomic.Uint64
 	// firstTurn is this node's turn to stand, from 1, among those that its survey heard.
 	firstTurn uint64
 	// silentSince is [Config.SilentSince] in a node's first session, and then zero.

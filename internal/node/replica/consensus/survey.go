@@ -43,7 +43,7 @@ type report struct {
 }
 
 func (s *session) report() report {
-	r := report{Term: s.store.startTerm, Last: s.log.last(), Held: s.Machine.Held(), Sure: s.caughtUp(), Leaping: s.leaping.Load()}
+	r := report{Term: max(s.store.startTerm, s.leapt.Load()), Last: s.log.last(), Held: s.Machine.Held(), Sure: s.caughtUp(), Leaping: s.leaping.Load()}
 	if s.raft != nil {
 		status := s.raft.BasicStatus()
 		r.Term, r.Led = status.GetTerm(), status.Lead != raft.None
@@ -106,7 +106,8 @@ func (s *session) survey() (term uint64, floor position, err error) {
 			if time.Since(word.at) >= s.deference(reports) {
 				s.Logger.Warn("joining on the witnesses' word", "replicas_answering", len(reports))
 				best := s.conclude(slices.Concat(reports, word.about))
-				return leap(max(best.Term, word.term), rand.Uint64()), best.Last, nil
+				s.leapt.Store(leap(max(best.Term, word.term), rand.Uint64()))
+				return s.leapt.Load(), best.Last, nil
 			}
 		case asking == nil && time.Since(word.at) >= surveyPause:
 			answer := make(chan witnessesWord, 1)
