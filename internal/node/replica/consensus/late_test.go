@@ -79,7 +79,7 @@ func TestWhenASurveyMayEndOnTheWitnessesWord(t *testing.T) {
 				if time.Sleep(c.after); s.mayLeap(c.reports, began) {
 					t.Errorf("it may within %v", c.after)
 				}
-				if time.Sleep(1); !s.mayLeap(c.reports, began) {
+				if time.Sleep(time.Nanosecond); !s.mayLeap(c.reports, began) {
 					t.Errorf("it may not after %v", c.after)
 				}
 				if s.mayLeap(c.reports[:1], began) {
