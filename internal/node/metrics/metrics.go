@@ -43,8 +43,13 @@ func Bool(b bool) float64 {
 func Timestamp(t time.Time) float64 { return float64(max(0, t.Unix())) }
 
 // Handler serves the metrics at any path, to few callers at once.
-func (r *Registry) Handler() http.Handler {
-	return promhttp.HandlerFor(r, promhttp.HandlerOpts{MaxRequestsInFlight: 2, DisableCompression: true})
+func (r *Registry) Handler() http.Handler { return r.handler(2) }
+
+// UnlimitedHandler is for a port that gives each caller its own limit, so that none can shut another out.
+func (r *Registry) UnlimitedHandler() http.Handler { return r.handler(0) }
+
+func (r *Registry) handler(atOnce int) http.Handler {
+	return promhttp.HandlerFor(r, promhttp.HandlerOpts{MaxRequestsInFlight: atOnce, DisableCompression: true})
 }
 
 // Serve answers on l until ctx ends.

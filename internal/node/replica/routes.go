@@ -36,7 +36,7 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	mux.Handle(operator.PathReport, g.ForOperators(peer.InTurns(peer.PartsAtOnce, r.operatorCalls.serveReport)))
 	mux.Handle("POST "+operator.PathRules, g.ForOperators(r.operatorCalls.allKnow(func(report *operator.Report) int { return int(report.Rules) })))
 	mux.Handle("POST "+operator.PathLines, g.ForOperators(r.operatorCalls.allKnow(linesOf)))
-	mux.Handle(operator.PathMetrics, g.ForOperators(peer.InTurns(peer.PartsAtOnce, r.metrics.registry.Handler().ServeHTTP)))
+	mux.Handle(operator.PathMetrics, g.ForOperators(peer.InTurns(peer.PartsAtOnce, r.metrics.registry.UnlimitedHandler().ServeHTTP)))
 	mux.Handle(operator.PathHeap, g.ForOperators(peer.InTurns(peer.WholesAtOnce, pprof.Handler("heap").ServeHTTP)))
 	mux.Handle(operator.PathProfile, g.ForOperators(pprof.Profile))
 	mux.Handle("POST "+operator.PathReplace, g.ForOperators(r.operatorCalls.atLeader(inJSON((*leader).replace))))
