@@ -8,7 +8,7 @@ The cost follows the rounds and not the changes, so it is all in asking. The aim
 ## The floor
 
 A check takes 36 µs and a signature 25, on an idle core. In each round the leader signs a term for every witness, and checks a vote and a cosignature from each that answers. We allow 40 µs for each of the two calls.
-That is about 130 ms for a round. Each of the five replicas then checks the note's 625 lines, in 22 ms. At a round every 180 ms that makes 1.4 cores, and at the two rounds a second that we got, half a core.
+That is about 130 ms for a round. Each of the five replicas then checks the note's 625 lines, in 22 ms. At a round every 180 ms that makes 1.4 cores, and at two rounds a second, half a core.
 
 ## Each change by itself
 
@@ -30,12 +30,12 @@ A follower went from 40, 41 and 73 ms to 22, 27 and 23.
 
 ## The result
 
-[The figures](../docs/figures.md#a-thousand-witnesses) have the runs. Beside a second, idle cluster the p99 fell from 2.2 to 2.3 s to 1.5 to 2.0. Alone on the machine, in two runs while the host withheld an eighth of its time, it was 0.94 and 1.20 s.
+[The figures](../docs/figures.md#a-thousand-witnesses) have the runs. Beside a second, idle cluster the p99 fell from 2.2 to 2.3 s to 1.5 to 2.0. Alone on the machine, in two runs while the host withheld a ninth of its time, it was 0.94 and 1.20 s.
 So the 2 s are met on 32 cores, with little to spare, and 1.2 s only at best. With all 1,000 on 8 cores they are not met.
 
 ## What stands in the way
 
-Our wrong guess was that 200 witnesses would show what 1,000 cost. There the leader had halved its time, but here the replicas still use 6 to 10 cores, only a sixth less than before, though for more rounds.
+Our wrong guess was that 200 witnesses would show what 1,000 cost. There the leader had halved its time, but here the replicas still use 6 to 10 cores, only a seventh less than before, though for more rounds.
 In a profile at this size the leader has 5.8 cores and each follower one. A third of the leader's is the collector, and half of that is scanning stacks: it has two goroutines for each witness, and two for each connection.
 Its heap is too large for the last change above to help. Checks are a seventh. The profile was taken with 32 threads, on a host that withheld time, so some of it is spinning.
 
