@@ -47,6 +47,16 @@ Two rules for rivals failed on paper. If a named draft hides all others, a thief
 - One mirror that said "closed" hid the advice to go on by hand, and made every trustee poll all cosigners twice a second. It now takes more mirrors than are spare.
 - Bad letters shared one limit with all other notices, so a flood silenced those.
 
+## What a third reader found
+
+Two tests now search for what readers had found by luck. One edits every field of a proposal, a fence and a record by reflection, and wants the words and the screens to differ, unless the field has a stated excuse. The other runs three real sessions under random letters, files, kills and answers, by people who may answer long after they have read. It found no false signature.
+
+- **The first screen still missed the last round, if the proposal had no ruling.** The empty ruling looked like the one that was awaited, so a trustee who had started early was ready at once, and read "Nothing is undone". A turn that awaited the ruling now counts for no screen.
+- **After a no, the record was compared with the draft that had been refused.** So the very keys that the trustee had objected to went unsaid. It is now shown whole.
+- More went unsaid: further revived changes, further changes that a stolen key approved, a cut that was not made, and the version. The first screen left out which entries a ruling may give up, verdicts that it adopts, and a registrar's details.
+- The random sessions stalled when the commander turned to a draft that the trustee had passed over. To ask again would let a rival interrupt for ever, so the screen now says to restart.
+- A start in a fenced epoch waited 20 s for a frozen cosigner, who may be the only one to know the next record. That wait now runs beside the session, which starts again in any epoch that it finds. In one run on a loaded machine, the record's question came after 2.5 s with a witness frozen, and 4.1 s with a mirror too.
+
 ## Numbers
 
 A generated history of 1.5 million changes, with 28 of 40 witnesses up, on loopback. Three `attend` and one `trustee check --wait` ran side by side on 8 cores, three times, with answers typed ahead.
@@ -64,6 +74,5 @@ A trustee behind a link of 64 Mbit/s was killed half way through a download of 1
 ## Left as it is
 
 - A thief who keeps overwriting the commander's slot keeps withdrawing the question. The commander then posts under a trustee's key, or sends the file.
-- A start in a fenced epoch waits 20 s for a frozen cosigner, as `trustee check` does: that one may be the only one to know the next record.
-- A recovery's proposal does not say whether its record will be the first of version 3. The second screen does.
-- A run that finds the epoch already open cannot know whether it is late, or early for the next incident. It finishes the last one only if its directory followed that within the hour, and otherwise waits.
+- A proposal that asks for the fence at once does not wait to learn whether its record will be the first of version 3. The second screen then lists that as a change.
+- A run that finds the epoch already open cannot know whether it is late, or early for the next incident. It finishes the last one only if its directory followed that within the hour, and otherwise says that it is over, and waits.

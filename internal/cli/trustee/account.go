@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -25,6 +26,22 @@ const mostShown = 5
 func impactOf(d *recheck.Decision, record *trust.Record) *explain.Impact {
 	impact := explain.NewCase(d.Audit.Findings).Impact()
 	impact.GivesUp = impact.GivesUp || record.GivesUp()
+	bindings := ceremony.Bindings(ceremony.Enclosed(record)...)
+	impact.Rekey(func(t *explain.Touched) bool {
+		return slices.ContainsFunc(bindings, func(b entry.Binding) bool { return b.Holder == t.ID && !b.Replaces() })
+	})
+	return impact
+}
+
+// impactBefore is what a recovery would undo, before there is a record. The proposal may be nil.
+func impactBefore(f *findings.Findings, p *board.Proposal) *explain.Impact {
+	impact := explain.NewCase(f).Impact()
+	if p != nil {
+		impact.GivesUp = impact.GivesUp || p.CutAt != nil
+		impact.Rekey(func(t *explain.Touched) bool {
+			return slices.ContainsFunc(p.Members, func(m ceremony.MemberKey) bool { return m.IsFor(t.ID, t.Handle) })
+		})
+	}
 	return impact
 }
 
@@ -66,9 +83,11 @@ func writeCaveats(w io.Writer, d *recheck.Decision, record *trust.Record) {
 }
 
 // describeEffect says what a recovery would do, before there is a record. The findings must have their account.
-func describeEffect(f *findings.Findings) string {
+func describeEffect(f *findings.Findings) string { return describeImpact(f, impactBefore(f, nil)) }
+
+func describeImpact(f *findings.Findings, impact *explain.Impact) string {
 	var text strings.Builder
-	writeEffect(&text, f, f.Ruling, explain.NewCase(f).Impact())
+	writeEffect(&text, f, f.Ruling, impact)
 	// A record would settle these. Until then they may make it another than the one that is described.
 	f.WriteIrregular(&text)
 	if f.Refusal.IsOfRuling() {

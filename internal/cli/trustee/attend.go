@@ -1,6 +1,7 @@
 package trustee
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,29 +66,46 @@ With --offline it leaves in DIR/to-sign what to carry to "cadastre trustee sign"
 }
 
 func (f *attendFlags) run(cmd *cobra.Command) (err error) {
-	a := &f.auditor
-	s := &session{console: console.New(cmd.InOrStdin(), cmd.ErrOrStderr()), desk: attendance.Desk(a.Dir), signing: f.signing}
+	var key *sig.PrivateKey
 	switch {
-	case a.Dir == "":
+	case f.auditor.Dir == "":
 		return errors.New("--dir needs a directory of your own")
 	case (f.signing.key == "") == (f.offline == ""):
 		return errors.New("give either --key, or --offline with your name if the key is on another machine")
 	case f.signing.key != "":
-		if s.key, err = keyfile.Read(f.signing.key); err != nil {
+		if key, err = keyfile.Read(f.signing.key); err != nil {
 			return err
 		}
 	}
-	if err := f.readEvidence(cmd, progress.Watched(s.console, s.showProgress)); err != nil {
-		return err
+	screen := console.New(cmd.InOrStdin(), cmd.ErrOrStderr())
+	var next *trust.Chain
+	for {
+		s := &session{console: screen, desk: attendance.Desk(f.auditor.Dir), key: key, signing: f.signing}
+		if next, err = new(*f).attend(cmd, s, next); err != nil {
+			return err
+		}
+		// An epoch that was closed from the start, and in which nothing was proposed, may be from before the incident.
+		if isPast := s.beganFenced && s.notes.Epoch == 0; !isPast {
+			return s.finish(cmd, next)
+		}
 	}
+}
+
+// attend runs a session in the newest epoch, and returns a chain that has its successor. later, unless nil, is longer than the trust file.
+func (f *attendFlags) attend(cmd *cobra.Command, s *session, later *trust.Chain) (_ *trust.Chain, err error) {
+	if err := f.readEvidence(cmd, progress.Watched(s.console, s.showProgress)); err != nil {
+		return nil, err
+	}
+	a := &f.auditor
+	a.Chain, a.IsEndWatched, f.isPosted = cmp.Or(later, a.Chain), true, true
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
 	if err := f.learn(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	lock, err := recovery.ClaimDir(a)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { _ = lock.Close() }()
 	updateTrustFile(cmd, s.console, a.Chain)
@@ -99,20 +117,15 @@ func (f *attendFlags) run(cmd *cobra.Command) (err error) {
 	} else if n.Epoch != a.Chain.Current().Number {
 		s.notes = attendance.Notes{}
 	}
-	s.chain, s.client = a.Chain, a.Client
+	s.chain, s.beganFenced, s.client = a.Chain, a.Closed, a.Client
 	if s.me, err = f.whoAmI(s.chain.Current(), s.key); err != nil {
-		return err
+		return nil, err
 	}
 	s.say("Attending as %s, in epoch %d of %s. Leave this running: it asks before it signs anything.", s.me.Name, s.chain.Current().Number, s.chain.Name())
 	go tellOfLastSitting(ctx, s.console, publishing.Mirrors{Chain: s.chain, Skip: a.Sources.SkipMirrors})
-
-	f.isPosted = true
 	s.checker = newChecker(cmd, &f.checkFlags)
-	next, err := s.run(ctx)
-	if err != nil {
-		return err
-	}
-	return s.finish(cmd, next)
+	s.begin()
+	return s.run(ctx)
 }
 
 func (f *attendFlags) whoAmI(e *trust.Epoch, key *sig.PrivateKey) (trust.Trustee, error) {
@@ -161,14 +174,17 @@ func tellOfLastSitting(ctx context.Context, w io.Writer, mirrors publishing.Mirr
 	}
 }
 
+func signersOf(chain *trust.Chain, record *trust.Record) (names []string) {
+	for _, t := range chain.Epoch(record.Epoch - 1).Config.Signers(record) {
+		names = append(names, t.Name)
+	}
+	return names
+}
+
 // finish ends a session, given a chain that has the record which closed its epoch.
 func (s *session) finish(cmd *cobra.Command, next *trust.Chain) error {
-	closed := s.chain.Current()
-	record := next.Epoch(closed.Number + 1).Record
-	var signers []string
-	for _, t := range closed.Config.Signers(record) {
-		signers = append(signers, t.Name)
-	}
+	record := next.Epoch(s.chain.Current().Number + 1).Record
+	signers := signersOf(next, record)
 	isMine := s.signedRecord != nil && s.signedRecord.Digest() == record.Digest() || slices.Contains(signers, s.me.Name)
 	if s.signedRecord != nil && !isMine {
 		s.warn("epoch %d has ANOTHER RECORD than the one that you signed: tell the commander and the other trustees", record.Epoch)

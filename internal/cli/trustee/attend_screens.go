@@ -42,6 +42,9 @@ func (s *session) fenceScreen(o *attendance.Offer) (string, *attendance.Shown) {
 		fmt.Fprint(&w, shortenHex(o.Proposal.Describe(s.chain)))
 	case s.papers.Ruling != nil:
 		fmt.Fprintf(&w, "%sNOT YET KNOWN: the new keys, since this fence has no proposal. The ruling below is that in %s.\n", o.Fence.Describe(), rulingFile)
+		for _, line := range board.DescribeLosses(shown.Ruling) {
+			fmt.Fprintln(&w, line)
+		}
 	default:
 		fmt.Fprintf(&w, "%sNOT YET KNOWN: the new keys and the RULING, since this fence has no proposal and there is no %s. A ruling would undo more than is shown below.\n", o.Fence.Describe(), rulingFile)
 	}
@@ -49,11 +52,10 @@ func (s *session) fenceScreen(o *attendance.Offer) (string, *attendance.Shown) {
 	case o.Kind() == trust.Upkeep:
 		fmt.Fprintln(&w, "\nIt undoes nothing, and says nothing about who holds what.")
 	case s.isReady(o):
-		shown.Effect = attendance.EffectOf(s.readiness.Findings, explain.NewCase(s.readiness.Findings).Impact(), mostShown)
-		fmt.Fprintf(&w, "\nBy this machine's own replay of %s entries, to which later ones can add:\n%s\n", explain.Commas(int(s.readiness.Findings.Head.Size)), s.readiness.Effect)
-		if o.Proposal != nil && len(o.Proposal.Members) > 0 {
-			fmt.Fprintln(&w, "That is before the members named above get their new keys.")
-		}
+		f := s.readiness.Findings
+		impact := impactBefore(f, o.Proposal)
+		shown.Effect = attendance.EffectOf(f, impact, mostShown)
+		fmt.Fprintf(&w, "\nBy this machine's own replay of %s entries, to which later ones can add:\n%s\n", explain.Commas(int(f.Head.Size)), describeImpact(f, impact))
 	default:
 		fmt.Fprintf(&w, "\nNOT YET KNOWN: who loses and gains, since this machine has not finished its replay. You will see that before you sign the record.\n%s", describeDraft(shown.Ruling))
 	}
@@ -189,12 +191,14 @@ func (s *session) whichScreen(all []*attendance.Offer) string {
 	return fmt.Sprintf("%s:\n%s\nAn operator's key may be stolen. Ask the commander, by voice, which draft is theirs.\n", lead, strings.Join(lines, "\n"))
 }
 
+const passedOver = "Another draft is passed over: if the commander turns to that, restart this command."
+
 // sayWaiting says what the session waits for, if that is news.
-func (s *session) sayWaiting(action attendance.Action, o *attendance.Offer) {
+func (s *session) sayWaiting(action attendance.Action, o *attendance.Offer, drafts []attendance.Draft) {
 	var line string
 	switch action {
 	case attendance.AwaitProposal:
-		if line = "Nothing is proposed yet. Meanwhile this fetches the log."; s.refusal.State != "" {
+		if line = "Nothing is proposed yet. Meanwhile this fetches the log." + s.lastIncident(); s.refusal.State != "" {
 			return
 		}
 	case attendance.GetReady:
@@ -208,10 +212,23 @@ func (s *session) sayWaiting(action attendance.Action, o *attendance.Offer) {
 	default:
 		return
 	}
+	if slices.ContainsFunc(drafts, func(d attendance.Draft) bool { return d.PassedOver && !d.Refused && d.Words != o.Words() }) {
+		line += " " + passedOver
+	}
 	if line != s.waiting {
 		s.waiting = line
 		s.say("%s", line)
 	}
+}
+
+// lastIncident is for a trustee who has come too late. No program can tell that from one who is early for the next.
+func (s *session) lastIncident() string {
+	e := s.chain.Current()
+	if e.Number == 1 || s.beganFenced {
+		return ""
+	}
+	return fmt.Sprintf("\nThe last %s is OVER: %s signed its record, with the reason %.200q. If you were called for that one, stop this with Ctrl-C.",
+		e.Record.Kind, strings.Join(signersOf(s.chain, e.Record), ", "), ceremony.ReasonOf(e.Record.Fence))
 }
 
 func (s *session) byHand() string {

@@ -40,9 +40,11 @@ type session struct {
 	console *console.Console
 	desk    attendance.Desk
 	chain   *trust.Chain
-	client  *cosign.Client
-	checker *checker
-	me      trust.Trustee
+	// beganFenced says that its newest epoch was closed already when the session began.
+	beganFenced bool
+	client      *cosign.Client
+	checker     *checker
+	me          trust.Trustee
 	// key is nil if it is offline.
 	key     *sig.PrivateKey
 	signing signingFlags
@@ -69,15 +71,19 @@ type session struct {
 	waiting       string
 }
 
-// run returns the chain that has the next epoch's record, once the trustee has nothing left to do.
-func (s *session) run(ctx context.Context) (next *trust.Chain, err error) {
+// begin takes up what an earlier run has noted. It needs the chain and the notes.
+func (s *session) begin() {
 	s.offers, s.mail, s.told = attendance.NewOffers(s.chain), attendance.NewMail(), map[string]bool{}
 	s.choice = attendance.NewChoice(s.notes.Shown)
+}
+
+// run returns the chain that has the next epoch's record, once the trustee has nothing left to do.
+func (s *session) run(ctx context.Context) (next *trust.Chain, err error) {
 	defer s.checker.stop()
 	defer func() { s.closeQuestion() }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ends := attendance.WatchForEnd(ctx, s.client, s.chain)
+	ends := attendance.WatchForEnd(ctx, s.client, s.chain, s.beganFenced, s.checker.flags.auditor.SourceURLs())
 	s.openMailbox(ctx)
 	look, again, startBy := time.NewTicker(lookEvery), time.NewTicker(stepEvery), time.Now().Add(firstLook)
 	defer look.Stop()
@@ -116,7 +122,7 @@ func (s *session) run(ctx context.Context) (next *trust.Chain, err error) {
 		case err != nil:
 		case s.signedRecord != nil:
 			ends.Hurry()
-			s.afterSigning(ctx)
+			err = s.step(ctx)
 		case !s.mail.IsOpen() || time.Now().After(startBy):
 			err = s.step(ctx)
 		}
@@ -223,6 +229,10 @@ func (s *session) readDesk(ctx context.Context) (isNews bool) {
 
 // step chooses what to do now, and does it.
 func (s *session) step(ctx context.Context) error {
+	if s.signedRecord != nil {
+		s.afterSigning(ctx)
+		return nil
+	}
 	offers := s.offers.All(s.choice.Drafter)
 	s.name(offers)
 	facts := s.choice.Facts()
@@ -244,7 +254,7 @@ func (s *session) step(ctx context.Context) error {
 	s.work(ctx, o)
 	s.mail.Set(s.reply(o))
 	if !step.Action.Asks() {
-		s.sayWaiting(step.Action, o)
+		s.sayWaiting(step.Action, o, facts.Drafts)
 	} else if s.question == nil {
 		return s.ask(step.Action, o, offers)
 	}
@@ -284,7 +294,8 @@ func (s *session) rulingOf(o *attendance.Offer) ruling.Draft {
 }
 
 func (s *session) isReady(o *attendance.Offer) bool {
-	return o.Kind() == trust.Upkeep || s.readiness.Findings != nil && s.readiness.Ruling == new(s.rulingOf(o)).Digest()
+	r := s.readiness
+	return o.Kind() == trust.Upkeep || r.Findings != nil && !r.IsProvisional && r.Ruling == new(s.rulingOf(o)).Digest()
 }
 
 // isRight is for an offer with a record. An upkeep's has no roots, and is right unless it has a Fault.

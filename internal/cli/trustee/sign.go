@@ -116,11 +116,7 @@ func describeProposal(cmd *cobra.Command, r *ceremony.Review) string {
 
 // describeDraft says how much a ruling names.
 func describeDraft(d ruling.Draft) string {
-	text := fmt.Sprintf("Its ruling names %s, and voids %s.\n", explain.Plural(len(d.Stolen), "stolen key"), explain.Plural(len(d.Void), "change"))
-	if len(d.GiveUp.Entries) > 0 {
-		text += "WARNING: it gives up entries as lost, which may have been saved updates.\n"
-	}
-	return text
+	return fmt.Sprintf("Its ruling names %s, and voids %s.\n", explain.Plural(len(d.Stolen), "stolen key"), explain.Plural(len(d.Void), "change"))
 }
 
 // isPass leaves any failure to the reading of the file as a statement.

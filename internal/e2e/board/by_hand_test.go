@@ -2,6 +2,7 @@ package board
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -107,10 +108,21 @@ func TestLyingMirrorsGetNoSignatureAndFilesFinishTheRecovery(t *testing.T) {
 	s.Expect(string(site.Must(os.ReadFile(misled.path("mine/signed/fence")))), "the true one")
 }
 
-func TestAKeyThatStaysOfflineAttends(t *testing.T) {
-	s := newScene(t).theft(func() {})
-	commander, laptop, safe := s.operator(), s.trustee(0), s.trustee(0)
+func TestAKeyThatStaysOfflineSitsAttendsAndVouches(t *testing.T) {
+	s := newScene(t)
+	commander, laptop, safe, online := s.operator(), s.trustee(0), s.trustee(0), []party{s.trustee(1), s.trustee(2)}
 	s.Check(os.Remove(laptop.path("mine.key")))
+	carryVouches := func() string {
+		safe.run(0, "bases", "sign", laptop.path("mine/unsigned-vouches"), "--trust", laptop.path("trust"), "--key", "mine.key", "--out", laptop.path("stick"), "--yes")
+		return laptop.run(0, "bases", "publish", "stick", "--trust", "trust", "--dir", "mine")
+	}
+	robbed := s.theft(func() {
+		for _, p := range online {
+			p.run(0, "trustee", "vouch", "--trust", "trust", "--key", "mine.key", "--dir", "mine", "--yes")
+		}
+		laptop.run(0, "trustee", "vouch", "--trust", "trust", "--dir", "mine")
+		carryVouches()
+	})
 	name := s.Founding.Current().Config.Trustees[0].Name
 	s.Expect(laptop.run(1, "trustee", "attend", "--trust", "trust", "--offline", "nobody", "--dir", "mine"), "none of the trustees .*"+name)
 	a := laptop.start("trustee", "attend", "--trust", "trust", "--offline", name, "--dir", "mine")
@@ -126,10 +138,10 @@ func TestAKeyThatStaysOfflineAttends(t *testing.T) {
 		return shown
 	}
 	carry("pass", "yes")
-	others := []*program{s.trustee(1).attend(), s.trustee(2).attend()}
-	recovering := commander.start(recoverArgs("--wait", "--ruling", s.ruling, "--member-key", "ALICE="+s.Trustees()[0].Public().String())...)
+	others := []*program{online[0].attend(), online[1].attend()}
+	recovering := commander.start(recoverArgs("--wait", "--ruling", robbed.ruling, "--member-key", "ALICE="+s.Trustees()[0].Public().String())...)
 	for _, step := range []struct{ question, file, word, shows string }{
-		{fenceQuestion, "fence", "yes", `(?s)\+ Log key.*names 1 stolen key`},
+		{fenceQuestion, "fence", "yes", `(?s)\+ Log key.*\+ Record: +version 3.*names 1 stolen key`},
 		{recordQuestion, "record", "unchecked", `"ALICE" gets the key`},
 	} {
 		words := recovering.words()
@@ -141,5 +153,9 @@ func TestAKeyThatStaysOfflineAttends(t *testing.T) {
 		s.Expect(carry(step.file, step.word), "Words:  "+words, step.shows)
 	}
 	s.Expect(recovering.exits(0), "change submit")
-	s.Expect(a.exits(0), "signed by .*"+name, "!passed over")
+	s.Expect(a.exits(0), "signed by .*"+name, "Nothing has changed", "!passed over")
+	for _, r := range others {
+		r.exits(0)
+	}
+	s.Expect(carryVouches(), fmt.Sprintf("Base at entry %d, .*VOUCHED by trustee-1, trustee-2, trustee-3", laptop.chain().Current().Record.Head.Size))
 }

@@ -91,21 +91,29 @@ type program struct {
 	read int
 }
 
-func (p party) start(args ...string) *program {
+// program returns one that the caller must start.
+func (p party) program(args ...string) *program {
 	r := &program{t: p.T, cmd: p.Command(args...), ended: make(chan struct{}), printed: make(chan struct{}, 1)}
-	r.cmd.Dir, r.cmd.Stdout, r.cmd.Stderr = p.dir, r, r
-	r.cmd.Env = append(r.cmd.Env, "CADASTRE_MEMORY="+p.path("memory"))
-	r.input = site.Must(r.cmd.StdinPipe())
+	r.cmd.Dir, r.cmd.Env = p.dir, append(r.cmd.Env, "CADASTRE_MEMORY="+p.path("memory"))
+	p.Cleanup(func() {
+		if r.cmd.Process == nil {
+			return
+		}
+		if <-r.ended; p.Failed() { // the end of the test has killed it
+			p.Logf("%v printed:\n%s", args, r.text())
+		}
+	})
+	return r
+}
+
+func (p party) start(args ...string) *program {
+	r := p.program(args...)
+	r.cmd.Stdout, r.cmd.Stderr, r.input = r, r, site.Must(r.cmd.StdinPipe())
 	p.Check(r.cmd.Start())
 	go func() {
 		_ = r.cmd.Wait() // exits reads the status
 		close(r.ended)
 	}()
-	p.Cleanup(func() {
-		if <-r.ended; p.Failed() { // the end of the test has killed it
-			p.Logf("%v printed:\n%s", args, r.text())
-		}
-	})
 	return r
 }
 

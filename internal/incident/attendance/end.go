@@ -19,24 +19,30 @@ const slowLook, quickLook = 15 * time.Second, 500 * time.Millisecond
 
 // An End finds out that an epoch has a successor. It needs no mailbox, and a record cannot be forged.
 type End struct {
-	// Next gives, once, a chain that is longer.
+	// Next gives a chain that is longer.
 	Next <-chan *trust.Chain
 	// Hurry says that it may come at any moment.
 	Hurry func()
 }
 
-// WatchForEnd asks the cosigners until ctx ends.
-func WatchForEnd(ctx context.Context, client *cosign.Client, chain *trust.Chain) *End {
-	next, hurried := make(chan *trust.Chain, 1), make(chan struct{})
+// WatchForEnd asks the cosigners until ctx ends. An epoch that isFenced already may have ended long ago, unknown to all but
+// one cosigner or the nodes at urls. So those are heard out once, beside the other looks.
+func WatchForEnd(ctx context.Context, client *cosign.Client, chain *trust.Chain, isFenced bool, urls []string) *End {
+	next, hurried := make(chan *trust.Chain, 2), make(chan struct{})
+	hasEnded := func() bool {
+		// Its error is that the chain may not be the newest, as at any time after a fence.
+		longer, _, _ := cosigners.LearnAfterFence(ctx, client, chain, 0, urls)
+		isLonger := longer.Current().Number > chain.Current().Number
+		if isLonger {
+			next <- longer
+		}
+		return isLonger
+	}
+	if isFenced {
+		go hasEnded()
+	}
 	go func() {
-		for pause, hurry := slowLook, hurried; ; {
-			if mayHaveEnded(ctx, client, chain) {
-				// Its error is that the chain may not be the newest, as at any time after a fence.
-				if longer, _ := cosigners.Learn(ctx, client, chain); longer.Current().Number > chain.Current().Number {
-					next <- longer
-					return
-				}
-			}
+		for pause, hurry := slowLook, hurried; !mayHaveEnded(ctx, client, chain) || !hasEnded(); {
 			select {
 			case <-ctx.Done():
 				return

@@ -56,6 +56,13 @@ func (m *Mail) Set(r board.Reply) {
 	m.body, m.gist = body, gist
 }
 
+// Body is the letter of the last reply that was Set, or nil.
+func (m *Mail) Body() []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.body
+}
+
 // keepPosting never has two posts under way, so that replies keep their order.
 func (m *Mail) keepPosting(ctx context.Context, post func(context.Context, []byte) error) {
 	var posted []byte
@@ -69,9 +76,7 @@ func (m *Mail) keepPosting(ctx context.Context, post func(context.Context, []byt
 		case <-m.isNew:
 		case <-time.After(progressEvery):
 		}
-		m.mu.Lock()
-		body := m.body
-		m.mu.Unlock()
+		body := m.Body()
 		if body == nil || bytes.Equal(body, posted) && time.Now().Before(due) {
 			continue
 		}

@@ -6,11 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/board"
-	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/node/mailbox"
-	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -82,44 +79,5 @@ func TestADeskTakesOnlyThisEpochsPapersAndTheTrusteesOwnSignature(t *testing.T) 
 	}
 	if papers, problems = desk.Read(trusttest.Extend(t, chain, r).Current(), trustees[0].Key); papers.Fence != nil || papers.Record != nil || papers.Mine != nil || problems != nil {
 		t.Errorf("in the next epoch: %+v, %v", papers, problems)
-	}
-}
-
-func TestEachDepartureFromWhatWasShownIsTold(t *testing.T) {
-	for want, edit := range map[string]func(*Shown, *trust.Record, *Recomputed){
-		"":                   func(*Shown, *trust.Record, *Recomputed) {},
-		"You said no":        func(s *Shown, _ *trust.Record, _ *Recomputed) { s.Agreed = false },
-		"ANOTHER FENCE":      func(s *Shown, _ *trust.Record, _ *Recomputed) { s.Fence[0]++ },
-		"without a proposal": func(s *Shown, _ *trust.Record, _ *Recomputed) { s.Proposal = nil },
-		"was not known":      func(s *Shown, _ *trust.Record, _ *Recomputed) { s.Effect = nil },
-		"+ Log key":          func(_ *Shown, r *trust.Record, _ *Recomputed) { r.Config.LogKey = thief },
-		"+ Operator's key":   func(_ *Shown, r *trust.Record, _ *Recomputed) { r.Operators = []sig.PublicKey{thief} },
-		"GIVES UP":           func(_ *Shown, r *trust.Record, _ *Recomputed) { r.Lost = []trust.Hole{{End: 1}} },
-		"GIVES UP entries that": func(s *Shown, r *trust.Record, _ *Recomputed) {
-			s.Ruling.GiveUp.Entries, r.Lost = []stitch.Span{{First: 0, End: 1}}, []trust.Hole{{End: 1}, {First: 4, End: 8}}
-		},
-		"keeps 2 irregular": func(s *Shown, r *trust.Record, c *Recomputed) { // one was logged since, and the record admits to the other
-			s.Ruling.Irregular, s.Effect.Kept, r.KeptIrregular, c.Effect.Kept = findings.Keep, 1, 1, 2
-		},
-		"a base that was to be dropped": func(s *Shown, r *trust.Record, _ *Recomputed) {
-			s.Proposal.DropBases, r.Bases = []string{"all"}, []trust.SignedBase{{}}
-		},
-		"+ Record:": func(s *Shown, r *trust.Record, _ *Recomputed) {
-			s.Proposal.Kind, r.Kind, s.Version, r.V2, r.Edge = trust.Upkeep, trust.Upkeep, 2, true, make([]checkpoint.Hash, 2)
-		},
-		"CUTS":         func(_ *Shown, r *trust.Record, _ *Recomputed) { r.Abandoned = append(r.Abandoned, r.Head) },
-		"irregular":    func(_ *Shown, r *trust.Record, _ *Recomputed) { r.KeptIrregular = 1 },
-		"ADOPTS":       func(_ *Shown, r *trust.Record, _ *Recomputed) { r.Adopted[0]++ },
-		"RULING":       func(_ *Shown, _ *trust.Record, c *Recomputed) { c.SameRuling = false },
-		"undoes other": func(_ *Shown, _ *trust.Record, c *Recomputed) { c.Effect.Verdicts[0]++ },
-		"+ BOB":        func(_ *Shown, _ *trust.Record, c *Recomputed) { c.Effect.Lines = []string{"ALICE", "BOB"} },
-	} {
-		_, p, r := scene(t)
-		shown := &Shown{Fence: r.Fence.Digest(), Agreed: true, Proposal: p, Effect: &Effect{Lines: []string{"ALICE"}}}
-		recomputed := &Recomputed{SameRuling: true, Effect: &Effect{Lines: []string{"ALICE"}}}
-		edit(shown, r, recomputed)
-		if got := strings.Join(shown.Changes(r, recomputed).Lines, "\n"); !strings.Contains(got, want) || want == "" && got != "" {
-			t.Errorf("want %q, got %q", want, got)
-		}
 	}
 }

@@ -1,6 +1,7 @@
 package attendance
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,15 +36,20 @@ type Effect struct {
 	// Verdicts is the quarantine's root, since Lines name only the first few holders.
 	Verdicts entry.Hash `json:"verdicts"`
 	Lines    []string   `json:"lines"`
-	// Kept counts the irregular changes that stand. They have no verdicts.
-	Kept uint64 `json:"kept,omitempty"`
+	// These count the changes that stand, and so have no verdicts, though they are irregular, fail without the ruling, or bear a stolen key's signature.
+	Kept            uint64 `json:"kept,omitempty"`
+	Revived         int    `json:"revived,omitempty"`
+	StolenApprovals int    `json:"stolen_approvals,omitempty"`
 }
 
 // EffectOf names up to most holders of each group.
 func EffectOf(f *findings.Findings, impact *explain.Impact, most int) *Effect {
 	var text strings.Builder
 	impact.WriteText(&text, most)
-	return &Effect{Verdicts: f.QuarantineRoot, Lines: strings.Split(strings.TrimSpace(text.String()), "\n"), Kept: uint64(f.Irregulars.Kept)}
+	return &Effect{
+		Verdicts: f.QuarantineRoot, Lines: strings.Split(strings.TrimSpace(text.String()), "\n"),
+		Kept: uint64(f.Irregulars.Kept), Revived: len(f.Revived), StolenApprovals: f.StolenApprovals,
+	}
 }
 
 // A Recomputed is what a trustee's own check of a recovery's record found.
@@ -70,43 +76,49 @@ func (s *Shown) Changes(record *trust.Record, r *Recomputed) (c Changes) {
 		}
 		return is
 	}
-	isItsFence := record.Fence.Digest() == s.Fence
+	isItsFence, p, version := record.Fence.Digest() == s.Fence, s.Proposal, s.Version
 	add(isItsFence && !s.Agreed, "You said no to its fence, which others have signed.")
-	add(!isItsFence, "It follows ANOTHER FENCE than the one that you were shown, with the reason %.300q.", ceremony.ReasonOf(record.Fence))
-	c.OfKeys = add(s.Proposal == nil, "The fence came without a proposal, so you have not seen its keys.")
-	if p := s.Proposal; p != nil {
-		c.Lines = append(c.Lines, p.Departures(record)...)
+	add(!isItsFence, "It follows ANOTHER FENCE than the last that you were shown, with the reason %.300q.", ceremony.ReasonOf(record.Fence))
+	// What the trustee refused must not go unsaid for being the same.
+	c.OfRuling = !s.Agreed
+	c.OfKeys = add(p == nil, "The fence came without a proposal, so you have not seen its keys.") || !s.Agreed
+	if p != nil {
+		c.Lines, version = append(c.Lines, p.Departures(record)...), cmp.Or(p.RecordVersion, version)
 		add(baselist.Drop(p.DropBases).IsIgnoredBy(record), "It carries on a base that was to be dropped.")
-		add(p.Kind == trust.Upkeep && p.RecordVersion == 0 && record.Version() > s.Version,
-			"+ Record:          version %d, which stops the programs that read only version %d", record.Version(), s.Version)
 	}
+	add(record.Version() != version, "- Record:          version %d", version)
+	add(record.Version() != version, "+ Record:          version %d", record.Version())
 	if r == nil {
 		return c
 	}
-	if p := s.Proposal; p != nil {
+	if p != nil {
 		order, err := ceremony.DraftOrder(record, r.State, p.Members)
 		if len(p.Members) == 0 {
 			order, err = nil, nil
 		}
-		c.OfKeys = add(err != nil || !ceremony.SameOrder(order, ceremony.Enclosed(record)), "The members' new keys are not those that were proposed.")
-		add(len(record.Abandoned) > 0 && (p.CutAt == nil || *p.CutAt != record.Head), "It CUTS the log at %d entries.", record.Head.Size)
+		c.OfKeys = add(err != nil || !ceremony.SameOrder(order, ceremony.Enclosed(record)), "The members' new keys are not those that were proposed.") || c.OfKeys
+		add(p.CutAt == nil && len(record.Abandoned) > 0, "It CUTS the log at %d entries.", record.Head.Size)
+		add(p.CutAt != nil && *p.CutAt != record.Head, "It does not end the log at the CUT that was proposed, but after %d entries.", record.Head.Size)
 	}
-	c.OfRuling = add(!r.SameRuling, "Its RULING is another.")
+	c.OfRuling = add(!r.SameRuling, "Its RULING is another.") || c.OfRuling
 	add(!s.Ruling.GiveUp.Covers(provenlog.SpansOf(provenlog.Lost(record))), "It GIVES UP entries that the ruling did not.")
 	add(record.Adopted != s.Ruling.AdoptQuarantine, "It differs in the verdicts that it ADOPTS for lost ones.")
 	if add(s.Effect == nil, "Who loses and gains was not known then.") {
 		c.OfRuling = true
 		return c
 	}
-	kept := max(record.KeptIrregular, r.Effect.Kept)
-	add(kept > s.Effect.Kept, "It keeps %d irregular changes, where you were shown %d. Your report lists them.", kept, s.Effect.Kept)
-	add(s.Effect.Verdicts != r.Effect.Verdicts, "It undoes other changes, as it does if a thief has written since.")
+	was, is := s.Effect, r.Effect
+	kept := max(record.KeptIrregular, is.Kept)
+	add(kept != was.Kept, "It keeps %d irregular changes, where you were shown %d. Your report lists them.", kept, was.Kept)
+	add(is.Revived != was.Revived, "It REVIVES %d changes that may be forgeries, where you were shown %d.", is.Revived, was.Revived)
+	add(is.StolenApprovals != was.StolenApprovals, "It lets %d changes stand that a stolen key approved, where you were shown %d.", is.StolenApprovals, was.StolenApprovals)
+	add(is.Verdicts != was.Verdicts, "It undoes other changes, as it does if a thief has written since.")
 	only := func(sign string, in, other *Effect) {
 		for _, line := range in.Lines {
 			add(!slices.Contains(other.Lines, line), "%s %s", sign, strings.TrimSpace(line))
 		}
 	}
-	only("-", s.Effect, r.Effect)
-	only("+", r.Effect, s.Effect)
+	only("-", was, is)
+	only("+", is, was)
 	return c
 }

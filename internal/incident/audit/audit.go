@@ -90,9 +90,13 @@ type Result struct {
 // whether enough of those replied to show that no newer epoch has opened.
 func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 	var unsure error
-	urls := slices.DeleteFunc(slices.Clone(a.Sources.Locations), func(location string) bool { return !archive.IsURL(location) })
+	urls := a.SourceURLs()
 	// Nothing is settled without a quorum's answers in that very epoch, so it is safe to go on.
-	a.Chain, a.Closed, unsure = cosigners.LearnAfterFence(ctx, a.Client, a.Sources.Extend(a.Chain), a.FencedHere, urls)
+	if known := a.Sources.Extend(a.Chain); a.IsEndWatched {
+		a.Chain, a.Closed, unsure = cosigners.LearnPromptly(ctx, a.Client, known, urls)
+	} else {
+		a.Chain, a.Closed, unsure = cosigners.LearnAfterFence(ctx, a.Client, known, a.FencedHere, urls)
+	}
 	if unsure != nil {
 		a.Log.Printf("%v", unsure)
 	}
@@ -101,6 +105,11 @@ func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 		a.Bases.Learn(a.Chain, !errors.Is(unsure, cosigners.ErrNoQuorum))
 	}
 	return unsure == nil
+}
+
+// SourceURLs are the sources that may know of later records.
+func (a *Auditor) SourceURLs() []string {
+	return slices.DeleteFunc(slices.Clone(a.Sources.Locations), func(location string) bool { return !archive.IsURL(location) })
 }
 
 // Search is the Setup's, for this audit's purpose.

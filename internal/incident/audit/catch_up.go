@@ -47,7 +47,7 @@ func (a *Auditor) SavedHead(ctx context.Context) (*settle.Standing, error) {
 	if s, err = search.Pin(ctx, s.Heard, &trust.Record{Head: s.Head.SavedNote.Tree}); err != nil {
 		return nil, err
 	}
-	s.Basis = findings.Live
+	s.Basis, s.IsLastSaved = findings.Live, true
 	return s, nil
 }
 
@@ -62,7 +62,7 @@ func (a *Auditor) LaterSaved(ctx context.Context, s *settle.Standing, after uint
 	if err != nil {
 		return nil
 	}
-	later.Basis = findings.Live
+	later.Basis, later.IsLastSaved = findings.Live, true
 	return later
 }
 

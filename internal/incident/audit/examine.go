@@ -65,7 +65,11 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	defer cancel() // before the wait, which an early return would otherwise sit out
 	r := a.begin(s)
 	f, tree := r.Findings, s.Head.Tree
-	a.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", tree.Size(), len(s.Head.Within))
+	if s.IsLastSaved {
+		a.Log.Printf("head: %d entries, the last that are known to be fully cosigned", tree.Size())
+	} else {
+		a.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", tree.Size(), len(s.Head.Within))
+	}
 	if err := a.resolveRuling(ctx, r, drafted); err != nil {
 		return nil, err
 	}

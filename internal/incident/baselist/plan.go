@@ -78,6 +78,15 @@ func (p *Plan) WantsChangeover(chain *trust.Chain) bool {
 	return chain.Current().Record.Version() < 3 && (p.NewestRecord || slices.ContainsFunc(p.vouched(chain), isKept))
 }
 
+// Version is that of the record which the plan leads to, as far as is known before the fence. No base after reach can be listed.
+func (p *Plan) Version(chain *trust.Chain, next *trust.Config, reach uint64) int {
+	isListed := func(b trust.BaseID) bool { return !p.Drop.names(b) && b.Size <= reach }
+	if p.HasReaders(next) && (p.NewestRecord || slices.ContainsFunc(p.vouched(chain), isListed)) {
+		return 3
+	}
+	return max(chain.Current().Record.Version(), 2)
+}
+
 // WarnOfChangeover says that the record after the chain's newest will be the first of its version, which is 2 or 3.
 // An earlier release signs the fence without a word, so this must be said before that.
 func WarnOfChangeover(log *progress.Log, chain *trust.Chain, version int) {

@@ -20,7 +20,9 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -41,7 +43,7 @@ type Proposal struct {
 	Config trust.Config `json:"config"`
 	// DropBases is a baselist.Drop.
 	DropBases []string `json:"drop_bases,omitempty"`
-	// RecordVersion is the format of an upkeep's record, if that is to be newer than the last one's.
+	// RecordVersion is the format of the record, if that is to be newer than the last one's.
 	RecordVersion int `json:"record_version,omitempty"`
 
 	// The rest is for a recovery.
@@ -59,6 +61,13 @@ type Proposal struct {
 // Propose starts a proposal to close e, with e's config.
 func Propose(kind trust.Kind, e *trust.Epoch, reason string) *Proposal {
 	return &Proposal{Kind: kind, Registry: e.Record.Registry, Epoch: e.Number, Record: e.Digest, Reason: reason, Config: e.Record.Config.Clone()}
+}
+
+// SetVersion says of which version the record after e's is to be.
+func (p *Proposal) SetVersion(e *trust.Epoch, version int) {
+	if version > e.Record.Version() {
+		p.RecordVersion = version
+	}
 }
 
 // Marshal returns the one form that ParseProposal reads.
@@ -147,7 +156,7 @@ func (p *Proposal) Check(chain *trust.Chain) error {
 	return nil
 }
 
-// Describe puts in plain words all of a proposal that has passed Check, but its ruling: only a replay can tell what that does.
+// Describe puts in plain words all of a proposal that has passed Check, but what its ruling undoes: only a replay can tell that.
 func (p *Proposal) Describe(chain *trust.Chain) string {
 	lines := []string{
 		fmt.Sprintf("%s of %s: it closes epoch %d, and opens epoch %d.", strings.ToUpper(string(p.Kind)), p.Registry, p.Epoch, p.Epoch+1),
@@ -174,13 +183,25 @@ func (p *Proposal) Describe(chain *trust.Chain) string {
 	if p.CutAt != nil {
 		lines = append(lines, "", fmt.Sprintf("WARNING: it CUTS the log at %d entries. Saved updates after those may be lost.", p.CutAt.Size))
 	}
+	lines = append(lines, DescribeLosses(p.Ruling)...)
 	if p.FenceAnyway {
 		lines = append(lines, "", "WARNING: it asks for the fence at once. Writes then stay stopped for as long as the checks take.")
 	}
 	return strings.Join(lines, "\n") + "\n"
 }
 
-// Departures lists how a record's keys, roster and version differ from what was proposed, as trust.Config.Changes does.
+// DescribeLosses says what a ruling lets a record go without. No replay shows that: more may be lost by the time of the record.
+func DescribeLosses(d ruling.Draft) (lines []string) {
+	if spans := stitch.Join(d.GiveUp.Entries); len(spans) > 0 {
+		lines = append(lines, "", fmt.Sprintf("WARNING: it GIVES UP whatever no copy has of %s, which may have been saved updates.", findings.FirstFewSpans(spans)))
+	}
+	if !d.AdoptQuarantine.IsZero() {
+		lines = append(lines, "", fmt.Sprintf("WARNING: it ADOPTS the verdicts with root %s for the lost ones of the recovery before. An old forgery may stand again.", d.AdoptQuarantine))
+	}
+	return lines
+}
+
+// Departures lists how a record's kind, keys and roster differ from what was proposed, as trust.Config.Changes does.
 // The ruling and the members' order need a replay, and are for the trustee's check to compare.
 func (p *Proposal) Departures(r *trust.Record) (lines []string) {
 	if r.Kind != p.Kind {
@@ -196,8 +217,5 @@ func (p *Proposal) Departures(r *trust.Record) (lines []string) {
 	}
 	only("-", p.Operators, r.Operators)
 	only("+", r.Operators, p.Operators)
-	if p.RecordVersion != 0 && r.Version() != p.RecordVersion {
-		lines = append(lines, fmt.Sprint("- Record:          version ", p.RecordVersion), fmt.Sprint("+ Record:          version ", r.Version()))
-	}
 	return lines
 }

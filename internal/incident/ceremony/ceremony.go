@@ -205,9 +205,14 @@ func (r *Review) describe(text, effect string) string {
 func RegistrarChanges(before, after entry.Setup) (lines []string) {
 	only := func(sign string, in, other entry.Setup) {
 		for _, c := range in.Contacts {
-			if !slices.Contains(other.Contacts, c) {
-				lines = append(lines, fmt.Sprintf("%s Registrar key:   %s  %v", sign, c.Key, c.Roles))
+			if slices.Contains(other.Contacts, c) {
+				continue
 			}
+			line := fmt.Sprintf("%s Registrar key:   %s  %v", sign, c.Key, c.Roles)
+			if !c.Details.IsZero() {
+				line += fmt.Sprintf(", with the details %s", c.Details)
+			}
+			lines = append(lines, line)
 		}
 	}
 	only("-", before, after)

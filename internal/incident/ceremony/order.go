@@ -32,6 +32,14 @@ func (k MemberKey) Check(s *state.State, ruling rules.Ruling) error {
 	return err
 }
 
+// IsFor reports whether the key is for a holder. Check refuses a handle that several have.
+func (k MemberKey) IsFor(id entry.HolderID, handle string) bool {
+	if named, err := entry.ParseHash(k.Holder); err == nil {
+		return named == id
+	}
+	return rules.FoldHandle(k.Holder) == rules.FoldHandle(handle)
+}
+
 func (k MemberKey) holderIn(s *state.State, ruling rules.Ruling) (id entry.HolderID, holder rules.Holder, _ error) {
 	if s.Marked(rules.Mark{Kind: rules.MarkStolen, Hash: entry.Hash(k.Key)}) || slices.ContainsFunc(ruling.Stolen, func(t rules.Theft) bool { return t.Key == k.Key }) {
 		return id, holder, fmt.Errorf("the key for %q is ruled stolen: have the member make a new one", k.Holder)

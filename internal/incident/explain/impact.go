@@ -73,6 +73,16 @@ type Touched struct {
 	// held is from the findings' Held, and nil if they have none.
 	held                   *RangeSet
 	forged, gained, robbed bool
+	// rekeyed says that an order which travels with the record gives it a key.
+	rekeyed bool
+}
+
+// Rekey takes out of Keyless those who are to get a new key with the record.
+func (im *Impact) Rekey(getsKey func(*Touched) bool) {
+	im.Keyless = slices.DeleteFunc(im.Keyless, func(t *Touched) bool {
+		t.rekeyed = getsKey(t)
+		return t.rekeyed
+	})
 }
 
 func isRootCause(c *findings.Change) bool {
@@ -324,6 +334,8 @@ func (t *Touched) Outcome() string {
 	switch {
 	case !t.Exists:
 		parts = append(parts, "is not enrolled")
+	case t.rekeyed:
+		parts = append(parts, "gets a new key")
 	case t.Keyless && t.LostKeys > 0 && t.Custodial:
 		parts = append(parts, "is custodial, so `cadastre custodian bind` gives it the new custodian")
 	case t.Keyless && t.LostKeys > 0:

@@ -32,7 +32,7 @@ func (s Source) Describe() string {
 	case s.Rewritten:
 		text = fmt.Sprintf("DEPARTS at entry %d of its %d", s.Agreed, s.Size)
 	case s.Exact:
-		text = fmt.Sprintf("true to the head, then %d unwitnessed entries", s.Size-s.Agreed)
+		text = fmt.Sprintf("true to the head, then %d later entries", s.Size-s.Agreed)
 	default:
 		text = fmt.Sprintf("true for its first %d entries; the other %d are unproven", s.Agreed, s.Size-s.Agreed)
 	}

@@ -54,6 +54,8 @@ type Standby struct {
 	saveDue time.Time
 	// isReady says that the Auditor's From lacks no entry but those that the draft gives up.
 	isReady bool
+	// isProvisional says that the last turn awaited the ruling, and so may be old, or stop a round short. An empty ruling is news too.
+	isProvisional bool
 	// closing is set from a turn with news until the trustee has been told "ready".
 	closing *closingIn
 	// trouble is the last failure that was logged.
@@ -68,9 +70,10 @@ type Readiness struct {
 	// Ruling is the digest of the draft, and Checkpoint the newest fully cosigned one that was checked under it, or nil.
 	Ruling     entry.Hash
 	Checkpoint *checkpoint.Signed
-	// Findings are those that were last described, and Effect is their description.
+	// IsProvisional says that the ruling was still awaited, so that no effect may be shown from this.
+	IsProvisional bool
+	// Findings are those that were last described.
 	Findings *findings.Findings
-	Effect   string
 }
 
 func (s *Standby) readiness() Readiness {
@@ -78,7 +81,7 @@ func (s *Standby) readiness() Readiness {
 	if !s.isReady || s.closing != nil || s.trouble != "" || s.preview.ruling != ruling {
 		return Readiness{}
 	}
-	return Readiness{Ruling: ruling, Checkpoint: s.Auditor.From.Head.SavedNote, Findings: s.preview.findings, Effect: s.preview.told}
+	return Readiness{Ruling: ruling, IsProvisional: s.isProvisional, Checkpoint: s.Auditor.From.Head.SavedNote, Findings: s.preview.findings}
 }
 
 // Follow audits the registry and follows it, until ctx or waiting ends. The end of waiting lets a replay finish, since Decide would only repeat it.
@@ -126,7 +129,7 @@ func (s *Standby) pause(waiting context.Context, last ruling.Draft) bool {
 		return waiting.Err() == nil
 	}
 	for waited := time.Duration(0); waited < followEvery || waited < idleEvery && s.isReady && s.trouble == "" && s.awaitsRuling(); waited += lookEvery {
-		if now, _ := s.Draft(); now.Digest() != last.Digest() || !sleep.For(waiting, lookEvery) { // the turn reports a bad draft
+		if now, _ := s.Draft(); now.Digest() != last.Digest() || s.trouble == "" && s.hasRulingCome() || !sleep.For(waiting, lookEvery) { // the turn reports a bad draft
 			break
 		}
 	}
@@ -136,7 +139,8 @@ func (s *Standby) pause(waiting context.Context, last ruling.Draft) bool {
 func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	s.putAwayBefore(draft)
 	began, a := time.Now(), *s.Auditor
-	isNews := !s.isReady || draft.Digest() != a.Draft.Digest()
+	awaits := s.awaitsRuling()
+	isNews := !s.isReady || draft.Digest() != a.Draft.Digest() || s.isProvisional && !awaits
 	if a.Draft = draft; !isNews || s.trouble != "" && a.From != nil {
 		a.Log = nil
 	}
@@ -148,7 +152,7 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	var meanwhile sync.WaitGroup
 	var ruled *audit.Result
 	settling, stopSettling := context.WithCancel(ctx)
-	stocksUp := a.From == nil && s.awaitsRuling()
+	stocksUp := a.From == nil && awaits
 	if ahead := a; stocksUp {
 		meanwhile.Go(func() { ahead.AskForBases(ctx) })
 	} else if s.canRuleAhead(&a) {
@@ -179,7 +183,7 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	if err != nil {
 		return err
 	}
-	if r == s.Auditor.From {
+	if s.isProvisional = awaits; r == s.Auditor.From {
 		s.sayIfReady(waiting, r, time.Since(began))
 		return nil
 	}
@@ -204,6 +208,8 @@ func isBehindCosigners(head *settle.Standing) bool {
 }
 
 func (s *Standby) awaitsRuling() bool { return s.AwaitsRuling != nil && s.AwaitsRuling() }
+
+func (s *Standby) hasRulingCome() bool { return s.isProvisional && !s.awaitsRuling() }
 
 // stockUp fetches what a ruling is likely to need, until that comes or waiting ends. It reports whether neither has happened.
 func (s *Standby) stockUp(ctx, waiting context.Context, a *audit.Auditor) bool {

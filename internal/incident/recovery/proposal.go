@@ -23,6 +23,7 @@ func (q *request) proposeFence(o *Options, reason string) (*trust.Fence, error) 
 	p := board.Propose(trust.Recovery, e, reason)
 	p.Config, p.Pool, p.Operators, p.Ruling = config, pool, q.operators, q.nextRuling()
 	p.Members, p.DropBases, p.CutAt, p.FenceAnyway = o.Members, q.bases.Drop, q.cutAt, o.FenceAnyway
+	p.SetVersion(e, q.bases.Version(q.view.chain, &config, p.Ruling.KnownReach()))
 	if err := o.Propose(p); err != nil {
 		return nil, err
 	}
@@ -42,6 +43,7 @@ func (q *request) proposeRecord(o *Options, record *trust.Record) error {
 	}
 	p.Config, p.Pool, p.Operators, p.Ruling = record.Config, record.Pool, record.Operators, q.view.drafts().rulingOf(record)
 	p.DropBases = q.bases.Drop
+	p.SetVersion(q.view.chain.Current(), record.Version())
 	if len(o.Members) > 0 {
 		p.Members = o.Members
 	}

@@ -24,6 +24,8 @@ type Standing struct {
 	Refusal *findings.Refusal
 	// IsCut says that the head is at the Search's CutAt. If the answers settle that very head, the cut agrees only to other losses.
 	IsCut bool
+	// IsLastSaved says that the head is the newest fully cosigned checkpoint, and not the witnesses' last, which may be a round further.
+	IsLastSaved bool
 
 	// Heard is what the cosigners of the newest epoch said.
 	Heard cosigners.Heard

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/baselist"
@@ -155,9 +156,7 @@ func (j *Job) propose(reason string, next trust.Config, version int) (*trust.Fen
 	}
 	p := board.Propose(trust.Upkeep, e, reason)
 	p.Config, p.DropBases = next, j.bases.Drop
-	if version > e.Record.Version() {
-		p.RecordVersion = version
-	}
+	p.SetVersion(e, version)
 	if err := j.Propose(p); err != nil {
 		return nil, err
 	}
@@ -261,7 +260,7 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 	if order != nil && order.Record == epoch.Digest {
 		reason = ceremony.ReasonOf(order)
 	}
-	want, err := j.propose(cmp.Or(j.Reason, reason), config, j.plannedVersion(&config))
+	want, err := j.propose(cmp.Or(j.Reason, reason), config, j.bases.Version(j.Chain, &config, checkpoint.MaxSize))
 	if err != nil {
 		return nil, err
 	}

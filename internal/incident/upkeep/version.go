@@ -41,14 +41,6 @@ func (j *Job) planRecord(ctx context.Context, reached *trust.Chain, next *trust.
 	return err
 }
 
-// plannedVersion is that of the record which the plan leads to.
-func (j *Job) plannedVersion(next *trust.Config) int {
-	if j.bases.WantsChangeover(j.Chain) && j.bases.HasReaders(next) {
-		return 3
-	}
-	return max(j.Chain.Current().Record.Version(), 2)
-}
-
 // checkVersionIsKnown refuses to move the registry on to a later version of the record while nodes
 // are not known to read it, since those would stop.
 func (j *Job) checkVersionIsKnown(ctx context.Context, version int, roll *cosigners.Roll) error {

@@ -31,6 +31,16 @@ func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) (*tru
 // it waits. That fence is no sign of a successor, so cosigners beyond a quorum get only their Grace.
 // It asks the nodes at urls whenever it asks the replicas, and reports whether another's fence closes the newest epoch found.
 func LearnAfterFence(ctx context.Context, client *cosign.Client, chain *trust.Chain, ownFence uint64, urls []string) (_ *trust.Chain, closed bool, _ error) {
+	return learn(ctx, client, chain, ownFence, urls, true)
+}
+
+// LearnPromptly is LearnAfterFence for a caller that stopped writes wait for, whoever has fenced. After a fence too it waits only for
+// a quorum, and gives the others their Grace. So if it reports the epoch closed, the caller must have Learn look further meanwhile.
+func LearnPromptly(ctx context.Context, client *cosign.Client, chain *trust.Chain, urls []string) (_ *trust.Chain, closed bool, _ error) {
+	return learn(ctx, client, chain, 0, urls, false)
+}
+
+func learn(ctx context.Context, client *cosign.Client, chain *trust.Chain, ownFence uint64, urls []string, isPatient bool) (_ *trust.Chain, closed bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for {
@@ -57,11 +67,16 @@ func LearnAfterFence(ctx context.Context, client *cosign.Client, chain *trust.Ch
 		if e.Number == ownFence {
 			grace = Grace
 		}
-		poll.Wait(func() bool {
+		isSettled := func() bool {
 			return Quorum(e, poll.Replies) && (!fenced.Load() || longest(known, poll.Replies) != known)
-		}, grace)
+		}
+		if isPatient {
+			poll.Wait(isSettled, grace)
+		} else {
+			poll.waitUnless(isSettled, func() bool { return Quorum(e, poll.Replies) }, Grace)
+		}
 		chain = longest(known, poll.Replies)
-		if chain == known && e.Number != ownFence && (fenced.Load() || !Quorum(e, poll.Replies)) {
+		if chain == known && e.Number != ownFence && (isPatient && fenced.Load() || !Quorum(e, poll.Replies)) {
 			chain = learnElsewhere(ctx, known, slices.Concat(e.Config.Replicas, urls))
 		}
 		if chain != known {
@@ -70,7 +85,7 @@ func LearnAfterFence(ctx context.Context, client *cosign.Client, chain *trust.Ch
 		if !Quorum(e, poll.Replies) {
 			return chain, fenced.Load(), fmt.Errorf("%w, so epoch %d may not be the newest", ErrNoQuorum, e.Number)
 		}
-		if unheard := len(e.Config.Cosigners()) - len(poll.Replies); fenced.Load() && unheard > 0 {
+		if unheard := len(e.Config.Cosigners()) - len(poll.Replies); isPatient && fenced.Load() && unheard > 0 {
 			return chain, true, fmt.Errorf("epoch %d is fenced and %d cosigners did not reply, so it may not be the newest", e.Number, unheard)
 		}
 		return chain, fenced.Load(), nil
