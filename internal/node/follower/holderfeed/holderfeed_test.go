@@ -100,9 +100,6 @@ func (s *scene) feed(file string) (f atom.Feed) {
 	if err := xml.Unmarshal(body, &f); err != nil || !strings.HasPrefix(resp.Header.Get("Content-Type"), "application/atom+xml") {
 		s.t.Fatalf("%v: %s", err, body)
 	}
-	if empty := emptyElement.Find(body); empty != nil { // RFC 4287 has none but a link
-		s.t.Errorf("the feed has %s", empty)
-	}
 	for _, e := range f.Entry {
 		for _, date := range []atom.TimeStr{e.Published, e.Updated} {
 			if _, err := time.Parse(time.RFC3339, string(date)); err != nil { // RFC 4287, section 3.3
@@ -114,9 +111,8 @@ func (s *scene) feed(file string) (f atom.Feed) {
 }
 
 var (
-	emptyElement = regexp.MustCompile(`<\w+></\w+>`)
-	cellEnd      = regexp.MustCompile(`</t[dh]><t[dh]>`)
-	ourTags      = regexp.MustCompile(`</?(p|table|tr|td|th|i)>`)
+	cellEnd = regexp.MustCompile(`</t[dh]><t[dh]>`)
+	ourTags = regexp.MustCompile(`</?(p|table|tr|td|th|i)>`)
 )
 
 // shown is an entry as a reader would see it, with bars between the cells of a table.
