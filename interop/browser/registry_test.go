@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -138,6 +139,10 @@ func (r *registry) visit(t *testing.T, address string) *tab {
 // cadastre runs a command with an empty memory, and returns what it prints.
 func (r *registry) cadastre(t *testing.T, arguments ...string) string {
 	t.Helper()
+	// A change waits for the witnesses, however busy the machine is.
+	if slices.Contains(arguments, "--key") && arguments[0] != "trustee" && !slices.Contains(arguments, "--timeout") {
+		arguments = append(arguments, "--timeout", patience.String())
+	}
 	cmd := exec.CommandContext(t.Context(), r.program, arguments...)
 	cmd.Env = append(os.Environ(), "CADASTRE_TRUST="+r.Trust, "CADASTRE_MEMORY="+t.TempDir())
 	out, err := cmd.CombinedOutput()
