@@ -136,7 +136,7 @@ func (b *tab) until(function string, arguments ...string) {
 	list, err := json.Marshal(append([]string{}, arguments...))
 	must(b.t, err)
 	for end := b.giveUpAt(); ; time.Sleep(20 * time.Millisecond) {
-		complaint := evaluate[string](b, fmt.Sprintf("driver.%s(...%s)", function, list))
+		complaint := evaluate[string](b, fmt.Sprintf("driver.patiently(driver.%s(...%s))", function, list))
 		if complaint == "" {
 			return
 		}

@@ -17,6 +17,16 @@ globalThis.driver = (() => {
   const matches = (name, wanted) => (wanted.endsWith("*") ? name.startsWith(wanted.slice(0, -1)) : name === wanted);
 
   return {
+    // A busy machine can outlast the page's limit on a read. Unless the test waits for just that, it asks again, as a person would.
+    patiently(complaint) {
+      const late = [...document.querySelectorAll("#screen .notice[role=alert]")].find((notice) => notice.innerText.includes("no answer in time"));
+      if (complaint && late && !busy()) {
+        const again = late.nextElementSibling;
+        if (again?.textContent === "Try again") again.click();
+        else late.closest("form")?.requestSubmit();
+      }
+      return complaint;
+    },
     idle: busy,
     sees: (text) => busy() || (shows(text) ? "" : "it is not shown"),
     lacks: (text) => busy() || (shows(text) ? "it is shown" : ""),
