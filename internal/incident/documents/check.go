@@ -254,6 +254,9 @@ func (d *Check) atNodes(ctx context.Context, w *wanted, found []bool) []document
 	if !d.search.Light(w.keys[0].Index / segment.Size) {
 		find = d.search.Nodes.FindScattered
 	}
+	if w.span.Len() > 0 {
+		ctx = document.WithList(ctx, w.keys)
+	}
 	return find(ctx, w.keys, found, func(document.Key, []byte) {})
 }
 

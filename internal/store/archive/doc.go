@@ -262,7 +262,8 @@
 //   - `/archive/documents?first=A&end=B`: A pack of the documents that entries [A, B) name, at most 2^20 apart.
 //     Signed. The header `Cadastre-Vouches-For` is the log's size, or while `filling` that file's N. It is
 //     streamed for as long as the reader takes 256 KiB in 30 seconds. A reader whose reply is cut asks for the
-//     rest.
+//     rest. It may add `&list=HEX`, the SHA-256 of each index (8) and hash (32) that the entries name, in order
+//     of both. A mirror that holds or has erased just those then need not read its log.
 //   - `/archive/documents/digest?first=A&end=B&nonce=HEX`: For the documents of that pack, each taken once, the
 //     XOR of SHA-256(nonce (32), index (8), hash (32), document). Signed.
 //

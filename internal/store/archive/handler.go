@@ -128,9 +128,8 @@ func spanOf(w http.ResponseWriter, r *http.Request) (first, end uint64, ok bool)
 }
 
 // scanServable visits the documents of some entries that may be served, and has any damage mended.
-func (a *Archive) scanServable(first, end uint64, visit func(document.Key, []byte)) error {
-	filter := a.servable(first, end)
-	damaged, err := a.Documents.ScanWanted(first, end, filter.allows, visit)
+func (a *Archive) scanServable(filter *servable, visit func(document.Key, []byte)) error {
+	damaged, err := a.Documents.ScanWanted(filter.first, filter.end, filter.allows, visit)
 	for _, n := range damaged {
 		a.reportDamage(n)
 	}
@@ -144,7 +143,11 @@ func (a *Archive) serveDocuments(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set(vouchesHeader, strconv.FormatUint(a.vouchesFor(), 10))
 	pack := document.NewWriter(stream(w))
-	err := a.scanServable(first, end, func(k document.Key, data []byte) { pack.Add(document.Document{Key: k, Data: data}) })
+	filter := a.servable(first, end)
+	if list, err := entry.ParseHash(r.FormValue("list")); err == nil {
+		filter.takeList(list)
+	}
+	err := a.scanServable(filter, func(k document.Key, data []byte) { pack.Add(document.Document{Key: k, Data: data}) })
 	if err = errors.Join(err, pack.Flush()); err != nil {
 		a.opts.Logger.Warn("serving documents failed", "first", first, "error", err)
 		abort(w)
@@ -163,7 +166,7 @@ func (a *Archive) serveDigest(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	digest, seen := document.Digest{Nonce: nonce}, map[document.Key]bool{}
-	err = a.scanServable(first, end, func(k document.Key, data []byte) {
+	err = a.scanServable(a.servable(first, end), func(k document.Key, data []byte) {
 		if !seen[k] { // a pack may have a document twice
 			seen[k] = true
 			digest.Add(k, data)

@@ -301,7 +301,11 @@ func (r remoteDocuments) Scan(first, end uint64, visit func(document.Key, []byte
 func (r remoteDocuments) scan(first, end uint64, visit func(document.Key, []byte)) error {
 	ctx, cancel := context.WithTimeout(r.ctx, scanTimeout)
 	defer cancel()
-	resp, err := r.getOnceFree(ctx, fmt.Sprintf("%s?first=%d&end=%d", DocumentsPath, first, end))
+	path := fmt.Sprintf("%s?first=%d&end=%d", DocumentsPath, first, end)
+	if list, ok := document.ListIn(ctx, first, end); ok {
+		path += "&list=" + list.String()
+	}
+	resp, err := r.getOnceFree(ctx, path)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/segment"
 )
@@ -16,6 +17,8 @@ type servable struct {
 	blocks  map[uint64]error
 	allowed map[document.Key]bool
 	buf     segment.Buffer
+	// listed, if it has any keys, is the reader's own list, and takes the log's place.
+	listed document.Matcher
 	// unread is why some document was left out that should perhaps have been sent.
 	unread error
 }
@@ -26,9 +29,20 @@ func (a *Archive) servable(first, end uint64) *servable {
 
 func (a *Archive) hasState() bool { return a.erasures != nil && a.erasures.HasState() }
 
+// takeList goes by the reader's list with this hash, if that is what the pack has. A node with a state needs the entries for its erasures.
+func (s *servable) takeList(hash entry.Hash) {
+	if !s.archive.hasState() {
+		s.listed.Keys = s.archive.Documents.KeysIfListed(s.first, s.end, hash)
+	}
+}
+
 func (s *servable) allows(k document.Key) bool {
 	if k.Index < s.first || k.Index >= s.end {
 		return false
+	}
+	if len(s.listed.Keys) > 0 {
+		_, isListed := s.listed.Find(k)
+		return isListed
 	}
 	block := k.Index / segment.BlockSize
 	err, read := s.blocks[block]
