@@ -45,6 +45,7 @@ func (t *Tree) Departure(source int) Departure {
 	if t.agreesUnread(source, shared) {
 		b.Probes = 1
 	} else if shared > 0 {
+		t.pool.fetchEdge(source, shared)
 		b.firstDifference(Span{0, shared}, true)
 	}
 	if b.Agreed < shared && gaveUp(t.pool.sources[source]) {

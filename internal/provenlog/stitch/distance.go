@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"slices"
+	"sync"
 
 	"meridian.example/cadastre/internal/crypto/merkle"
 )
@@ -53,6 +54,22 @@ func (p *Pool) hasHoleIn(chunk uint64) bool {
 type tileKey struct {
 	source int
 	tile   Span
+}
+
+// fetchEdge asks a distant source at once for the three things that its root at a size is made of: the hashes of
+// its chunks, those of the last chunk's tiles, and the last tile. The source keeps each, and claim would ask in turn.
+func (p *Pool) fetchEdge(source int, size uint64) {
+	chunk, tile := size-size%ChunkSize, tileOf(size).First
+	if placeOf(p.sources[source]) != Distant || p.hasHoleIn(size/ChunkSize) {
+		return
+	}
+	var asking sync.WaitGroup
+	for _, part := range []Span{{0, min(chunk, ChunkSize)}, {chunk, tile}, {tile, size}} {
+		if part.Len() > 0 {
+			asking.Go(func() { p.claim(source, part) })
+		}
+	}
+	asking.Wait()
 }
 
 // distantClaim is claim inside a chunk. It goes by the hashes of tiles, and reads the entries of at most one.
