@@ -8,9 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
@@ -24,11 +26,15 @@ import (
 // Open reads the recovery whose certificate is c, from the directory that it was made
 // in. sources are further copies of the log.
 func Open(ctx context.Context, dir string, c *certificate.Certificate, sources []string) (*Recovery, error) {
+	memory.Expect(8 << 30)
+	seed := filepath.Join(dir, workdir.SeedDir)
+	loaded := sync.OnceValues(func() (*state.State, error) { return readState(archive.StatePath(seed)) })
+	go loaded()    //nolint:errcheck // it is asked again below
+	defer loaded() //nolint:errcheck // an earlier failure is the one to report
 	findings, err := findings.Read(dir)
 	if err != nil {
 		return nil, err
 	}
-	seed := filepath.Join(dir, workdir.SeedDir)
 	records := archive.ReadRecords(seed)
 	if len(records) == 0 {
 		return nil, fmt.Errorf("%s is gone, and notices need its state: run the same cadastre recover again, which writes it anew", seed)
@@ -48,7 +54,7 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 	}
 	if err == nil {
 		r.verdicts = &history.Quarantine{Store: verdicts}
-		r.state, err = readState(archive.StatePath(seed))
+		r.state, err = loaded()
 	}
 	if err != nil || r.state.Root() != r.Record.StateRoot {
 		return nil, errors.Join(fmt.Errorf("%s is damaged: run the same cadastre recover again, which writes it anew", seed), err)
@@ -135,5 +141,6 @@ func readState(path string) (*state.State, error) {
 		return nil, err
 	}
 	defer f.Close()
+	defer memory.Growing()()
 	return state.ReadSnapshot(f)
 }
