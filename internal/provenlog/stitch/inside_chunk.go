@@ -54,14 +54,13 @@ func (t *Tree) provenPart(part Span) [][]byte {
 	if chunk.Len() != ChunkSize {
 		return nil
 	}
-	r := t.NewReader()
 	want, _ := t.Node(chunk)
 	if part != chunk {
-		if entries, ok := r.tile(part, want); ok {
-			return copyEntries(entries)
+		if entries := t.provenTile(part, want); entries != nil {
+			return entries
 		}
 	}
-	c, ok := r.mended(chunk, want)
+	c, ok := t.NewReader().mended(chunk, want)
 	if !ok {
 		return nil
 	}
@@ -69,6 +68,19 @@ func (t *Tree) provenPart(part Span) [][]byte {
 		return c.Entries
 	}
 	return copyEntries(c.Entries[part.First-chunk.First:][:part.Len()])
+}
+
+// provenTile returns a copy of a tile that some source holds whole, or nil.
+func (t *Tree) provenTile(tile Span, chunk Hash) [][]byte {
+	r, _ := t.tileReaders.Get().(*Reader)
+	if r == nil {
+		r = t.NewReader()
+	}
+	defer t.tileReaders.Put(r)
+	if entries, ok := r.tile(tile, chunk); ok {
+		return copyEntries(entries)
+	}
+	return nil
 }
 
 // copyEntries returns entries that hold on to no reader's memory.

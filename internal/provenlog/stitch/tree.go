@@ -20,6 +20,8 @@ type Tree struct {
 
 	// chunks and tiles hold proven entries, for the nodes inside them.
 	chunks, tiles cache[Span, [][]byte]
+	// tileReaders are kept since a reader's buffers take a megabyte, and a tile a twentieth of that.
+	tileReaders sync.Pool
 	// last is the partial chunk at the end, once a reader has had it from one source.
 	last        atomic.Pointer[Chunk]
 	readingLast chan struct{}
