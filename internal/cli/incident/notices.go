@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/client"
@@ -39,6 +41,9 @@ type writtenNotice struct {
 	// Overwritten says that one of the holder's AS sets lacks an edit or a page.
 	Overwritten bool `json:"overwritten,omitempty"`
 }
+
+// noticesAtOnce are being saved at one time, since each waits for the disk twice.
+const noticesAtOnce = 8
 
 func noticesCommand() *cobra.Command {
 	var dir, out string
@@ -68,12 +73,16 @@ the completion of an AS set, comes as a draft to sign, in NAME.ID.change.`,
 				return err
 			}
 			written := []writtenNotice{}
-			err = r.Write(cmd.Context(), func(letter *notices.Letter) error {
-				line, err := writeLetter(out, letter)
-				written = append(written, line)
+			saving, ctx := errgroup.WithContext(cmd.Context())
+			saving.SetLimit(noticesAtOnce)
+			err = r.Write(ctx, func(letter *notices.Letter) error {
+				line, err := writeDrafts(out, letter)
+				if written = append(written, line); err == nil {
+					saving.Go(func() error { return outfile.Write(line.File, letter.File, 0o644) })
+				}
 				return err
 			})
-			if err != nil {
+			if err = cmp.Or(saving.Wait(), err); err != nil {
 				return err
 			}
 			return output.Print(cmd, map[string]any{
@@ -117,7 +126,8 @@ func finishedRecovery(dir string) (found string, err error) {
 // unsafeInName matches what a handle must not bring into a file's name. An intruder may have chosen it.
 var unsafeInName = regexp.MustCompile(`^[^A-Za-z0-9]|[^A-Za-z0-9_-]`)
 
-func writeLetter(dir string, letter *notices.Letter) (writtenNotice, error) {
+// writeDrafts writes a letter's drafts, and says where its notice goes.
+func writeDrafts(dir string, letter *notices.Letter) (writtenNotice, error) {
 	name := letter.Holder.String()
 	if letter.Handle != "" {
 		name = fmt.Sprintf("%.64s-%s", unsafeInName.ReplaceAllString(letter.Handle, "_"), name[:32])
@@ -150,7 +160,7 @@ func writeLetter(dir string, letter *notices.Letter) (writtenNotice, error) {
 			return written, err
 		}
 	}
-	return written, outfile.Write(written.File, letter.File, 0o644)
+	return written, nil
 }
 
 func printWrittenNotices(w io.Writer, epoch uint64, written []writtenNotice) {

@@ -5,7 +5,10 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
@@ -93,32 +96,21 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 	var firstFailure error
 	failures := 0
 	for n := 1; len(due) > 0; n++ {
-		for _, id := range due {
+		for left := due; len(left) > 0; {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			f := &notice.File{Format: notice.Format, Holder: id, More: len(parts[id]) > 1}
-			p, indexed := parts[id][n-1], false
-			if t.index != nil && !f.More {
-				p.lookalikes, indexed = r.lookalikes(t, id)
-			}
-			if indexed {
-				f.Format, f.GivenUp = notice.FormatIndexed, t.holders[id].givenUp
-				f.Index = t.index.Prove(notice.IndexQuery(r.Chain, r.Record.Epoch, id))
-			} else if t.holders[id].givenUp {
-				f.Format = notice.FormatGivenUp
-			}
-			letter, err := r.letter(ctx, f, p)
-			if err != nil {
-				if failures++; failures == 1 {
-					firstFailure = fmt.Errorf("the notice for holder %s: %w", id, err)
+			letters, errs := r.someLetters(ctx, t, parts, left, n)
+			for i, letter := range letters {
+				if errs[i] == nil {
+					if err := send(letter); err != nil {
+						return err
+					}
+				} else if failures++; failures == 1 {
+					firstFailure = fmt.Errorf("the notice for holder %s: %w", left[i], errs[i])
 				}
-				continue
 			}
-			letter.Part = n
-			if err := send(letter); err != nil {
-				return err
-			}
+			left = left[len(letters):]
 		}
 		due = slices.DeleteFunc(due, func(id entry.HolderID) bool { return len(parts[id]) == n })
 	}
@@ -129,6 +121,41 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 		return fmt.Errorf("the notices are written, but may lack lost roles: %w: run this again with a whole copy as --source", r.unread)
 	}
 	return nil
+}
+
+// lettersAtOnce and listedAtOnce bound the memory of the letters that are made side by side.
+const lettersAtOnce, listedAtOnce = 128, 2 * maxListed
+
+// someLetters makes the nth letters of the first few holders, on all cores. Each has a letter or an error.
+func (r *Recovery) someLetters(ctx context.Context, t *tally, parts map[entry.HolderID][]part, holders []entry.HolderID, n int) ([]*Letter, []error) {
+	letters := make([]*Letter, min(len(holders), lettersAtOnce))
+	errs := make([]error, len(letters))
+	var making errgroup.Group
+	making.SetLimit(runtime.GOMAXPROCS(0))
+	count := 0
+	for listed := 0; count < len(letters) && listed < listedAtOnce; count++ {
+		i, id := count, holders[count]
+		f := &notice.File{Format: notice.Format, Holder: id, More: len(parts[id]) > 1}
+		p, indexed := parts[id][n-1], false
+		if t.index != nil && !f.More {
+			p.lookalikes, indexed = r.lookalikes(t, id)
+		}
+		if indexed {
+			f.Format, f.GivenUp = notice.FormatIndexed, t.holders[id].givenUp
+			f.Index = t.index.Prove(notice.IndexQuery(r.Chain, r.Record.Epoch, id))
+		} else if t.holders[id].givenUp {
+			f.Format = notice.FormatGivenUp
+		}
+		listed += len(p.undone) + len(p.lookalikes) + len(p.moved)
+		making.Go(func() error {
+			if letters[i], errs[i] = r.letter(ctx, f, p); errs[i] == nil {
+				letters[i].Part = n
+			}
+			return nil
+		})
+	}
+	_ = making.Wait() // each failure is in errs
+	return letters[:count], errs
 }
 
 // wasTold reports whether an earlier recovery's notices told of a verdict.
