@@ -39,6 +39,30 @@ func TestPaddingIsNotSentBeforeEvidence(t *testing.T) {
 	}
 }
 
+func TestAReadersListTakesThePlaceOfTheLogOnlyIfThePackIsJustThat(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	f.save([]byte("an entry with no document"))
+	_, err := f.tryOffer(1000, 0)
+	must(t, err)
+	change, named := f.evidence()
+	f.save(change)
+	c, err := archive.OpenCopy(t.Context(), f.url, trusttest.Key("trustee-0"))
+	must(t, err)
+	padded, err := f.mirror.archive.Documents.Keys(0)
+	if must(t, err); len(padded) < 2 {
+		t.Fatalf("the pack has no padding: %v", padded)
+	}
+	// No true list has the padding, but only that shows that the log was not asked.
+	for _, list := range [][]document.Key{{named}, document.Sorted(padded)} {
+		var sent []document.Key
+		must(t, c.DocumentSource().Scan(document.WithList(t.Context(), list), 0, segment.Size, func(k document.Key, _ []byte) { sent = append(sent, k) }))
+		if !slices.Equal(document.Sorted(sent), list) {
+			t.Errorf("it sent %v for the list %v", sent, list)
+		}
+	}
+}
+
 func TestMirrorWantsTheDocumentsOfEntriesThatItStartedWith(t *testing.T) {
 	t.Parallel()
 	f := setUp(t)
