@@ -129,6 +129,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [A ruling builds no state](cost-of-a-ruling.md)
 - [Where a cold replay's cores wait](first-write.md)
 - [What a check fetches](what-a-check-fetches.md)
+- [Chunks without their signatures](bare-chunks.md)
 
 ## Replication and serving
 
@@ -147,6 +148,8 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [An attack on the nodes' changes of 0.15.0](attack-nodes-0.15.md)
 - [Asking whether the sources still hold the own copy](asking-about-the-own-copy.md)
 - [A copy before the votes, and a head start for the next leader](copy-first.md)
+- [The first leader of new replicas](first-leader.md)
+- [What a thousand witnesses cost the replicas](thousand-witnesses.md)
 
 ## Members, readers and data
 

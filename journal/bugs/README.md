@@ -16,6 +16,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [anew-receipt-hides-the-backups-cut](anew-receipt-hides-the-backups-cut.md) | A later receipt hides the cut at a backup's end |
 | [answer-killed-follower-leaves-feed-files](answer-killed-follower-leaves-feed-files.md) | A killed follower left unfinished feeds for good |
 | [answer-notices-hide-that-they-lack-drafts](answer-notices-hide-that-they-lack-drafts.md) | `notices` succeeded though it had left drafts out |
+| [audit-called-witnessed-entries-unwitnessed](audit-called-witnessed-entries-unwitnessed.md) | A check called a healthy mirror's last entries unwitnessed |
 | [audit-exits-0-with-seals-unchecked](audit-exits-0-with-seals-unchecked.md) | A plain `audit` exited 0 with seals unchecked |
 | [audit-never-reads-a-slow-tile](audit-never-reads-a-slow-tile.md) | An audit never read a tile that always took over 15 s |
 | [audit-only-cut-drops-a-proven-backup](audit-only-cut-drops-a-proven-backup.md) | The only cut on offer was marked, and emptied the registry, though the witnesses vouched for a whole backup |
@@ -538,6 +539,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
 | [late-hold-ends-a-route](late-hold-ends-a-route.md) | A hold that began during a run cost unsold numbers their route |
 | [late-refusal-keeps-a-call-asking](late-refusal-keeps-a-call-asking.md) | A late refusal kept a call asking until its timeout |
+| [late-replica-deposes-the-first-leader](late-replica-deposes-the-first-leader.md) | A replica that started late deposed the first leader |
 | [late-signature-says-nothing-was-fenced](late-signature-says-nothing-was-fenced.md) | After one more signature on a sent order, `upkeep` could say that nothing was fenced |
 | [late-votes-stop-writes](late-votes-stop-writes.md) | Votes that took over a second tripled a round, and stopped writes |
 | [later-erasure-past-a-million-documents](later-erasure-past-a-million-documents.md) | Past a million absent documents, an audit counted an erased one as missing |
@@ -635,6 +637,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [narrow-link-times-out-honest-mirrors](narrow-link-times-out-honest-mirrors.md) | On a narrow link, honest mirrors were timed out and read twice |
 | [narrow-uplink-drops-healthy-replicas](narrow-uplink-drops-healthy-replicas.md) | On a narrow link, `recover --deliver` took healthy replicas for stalled |
 | [needless-cut-gives-up-an-unsaved-round](needless-cut-gives-up-an-unsaved-round.md) | A cut at the head that the answers settle said that saved entries may be lost |
+| [new-replica-seems-ready-for-writes](new-replica-seems-ready-for-writes.md) | A replica with no leader yet said that it was ready for writes |
 | [newcomer-reads-a-departed-holders-documents](newcomer-reads-a-departed-holders-documents.md) | A newcomer with a departed holder's id became that holder, and read its documents |
 | [nginx-example-shuns-servers-that-are-back](nginx-example-shuns-servers-that-are-back.md) | The manual's nginx answered 502 while its servers were up |
 | [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice told of a transfer that was given up |
