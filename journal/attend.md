@@ -54,6 +54,7 @@ Two tests now search for what readers had found by luck. One edits every field o
 - **The first screen still missed the last round, if the proposal had no ruling.** The empty ruling looked like the one that was awaited, so a trustee who had started early was ready at once, and read "Nothing is undone". A turn that awaited the ruling now counts for no screen.
 - **After a no, the record was compared with the draft that had been refused.** So the very keys that the trustee had objected to went unsaid. It is now shown whole.
 - More went unsaid: further revived changes, further changes that a stolen key approved, a cut that was not made, and the version. The first screen left out which entries a ruling may give up, verdicts that it adopts, and a registrar's details.
+- **On an idle log, ready trustees could count as stale for ever.** Each posted the note with which its audit had last grown, and a colleague who started later had a newer one. A test hung on that once. Each turn's note is now posted.
 - The random sessions stalled when the commander turned to a draft that the trustee had passed over. To ask again would let a rival interrupt for ever, so the screen now says to restart.
 - A start in a fenced epoch waited 20 s for a frozen cosigner, who may be the only one to know the next record. That wait now runs beside the session, which starts again in any epoch that it finds. In one run on a loaded machine, the record's question came after 2.5 s with a witness frozen, and 4.1 s with a mirror too.
 

@@ -78,10 +78,15 @@ type Readiness struct {
 
 func (s *Standby) readiness() Readiness {
 	ruling := s.Auditor.Draft.Digest()
-	if !s.isReady || s.closing != nil || s.trouble != "" || s.preview.ruling != ruling {
+	if !s.isReady || s.head == nil || s.closing != nil || s.trouble != "" || s.preview.ruling != ruling {
 		return Readiness{}
 	}
-	return Readiness{Ruling: ruling, IsProvisional: s.isProvisional, Checkpoint: s.Auditor.From.Head.SavedNote, Findings: s.preview.findings}
+	// An idle log leaves the audit as it is, while newer notes come. Colleagues would take an old one for a check that lags.
+	note := s.Auditor.From.Head.SavedNote
+	if newest := s.head.Head.SavedNote; newest != nil && newest.Size <= s.Auditor.From.Findings.Head.Size {
+		note = newest
+	}
+	return Readiness{Ruling: ruling, IsProvisional: s.isProvisional, Checkpoint: note, Findings: s.preview.findings}
 }
 
 // Follow audits the registry and follows it, until ctx or waiting ends. The end of waiting lets a replay finish, since Decide would only repeat it.

@@ -4,6 +4,12 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/incident/settle"
 )
 
 func TestACheckIsReadyOnlyOnceItsTurnsAreShortOrStopShrinking(t *testing.T) {
@@ -20,4 +26,17 @@ func TestACheckIsReadyOnlyOnceItsTurnsAreShortOrStopShrinking(t *testing.T) {
 
 func closeAfterSeconds(c *closingIn) func(int) bool {
 	return func(seconds int) bool { return c.isCloseAfter(time.Duration(seconds) * time.Second) }
+}
+
+func TestOnAnIdleLogATrusteeIsReadyAtTheNewestNoteThatItsAuditCovers(t *testing.T) {
+	checked := &audit.Result{Standing: &settle.Standing{Head: new(head.Head)}, Findings: &findings.Findings{Head: checkpoint.Tree{Size: 10}}}
+	s := &Standby{Auditor: &audit.Auditor{Request: audit.Request{From: checked}}, isReady: true}
+	for size, isCovered := range map[uint64]bool{10: true, 11: false} {
+		note := new(checkpoint.Signed)
+		note.Size = size
+		s.head = &settle.Standing{Head: &head.Head{SavedNote: note}}
+		if got := s.readiness().Checkpoint; (got == note) != isCovered {
+			t.Errorf("with 10 entries checked and a note of %d: %v", size, got)
+		}
+	}
 }

@@ -68,6 +68,9 @@ func newClient(cert tls.Certificate, to Member) *Client {
 	return c
 }
 
+// BePatient has later calls wait longer for a silent connection.
+func (c *Client) BePatient() { c.starved.Store(true) }
+
 func (c *Client) http() *http.Client {
 	if c.starved.Load() {
 		return c.patient

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"meridian.example/cadastre/api"
@@ -198,5 +199,10 @@ func (c *Client) Upkeep(ctx context.Context, record *trust.Record) error {
 		path = PathUpkeepUnheard
 	}
 	_, err := c.Call(ctx, path, record.Marshal())
+	// Writes are stopped, so a replica or a link that stalls for a few seconds must not end the upkeep.
+	if _, isCutOff := errors.AsType[*url.Error](err); isCutOff && ctx.Err() == nil {
+		c.BePatient()
+		_, err = c.Call(ctx, path, record.Marshal())
+	}
 	return err
 }
