@@ -69,7 +69,7 @@ func newModel(t *testing.T, seed uint64) *model {
 		r.Pool.Contacts = slices.Clone(r.Pool.Contacts)
 		r.Pool.Contacts[0].Key = trusttest.Key(drafter + "'s registrar").Public()
 		p := board.Propose(trust.Recovery, e, reason)
-		p.Config, p.Pool, p.Drafter, p.FenceAnyway = r.Config, r.Pool, trusttest.Key(drafter).Public(), m.random.IntN(4) == 0
+		p.Config, p.Pool, p.Drafter, p.FenceAnyway = r.Config, r.Pool, trusttest.Key(drafter).Public(), m.random.IntN(2) == 0
 		fence = &draft{Call: board.Call{Proposal: p, Fence: p.Fence()}}
 		if r.Fence = trusttest.Approve(p.Fence()); fenced != nil {
 			r.Fence = fenced.Fence
@@ -210,12 +210,23 @@ func (m *model) mischief(drafts []*draft) {
 	case move < 11:
 		m.replay(p)
 	case move < 14:
-		m.read(p)
+		if m.read(p); move == 13 { // The draft is swapped as the person reaches for the keys.
+			p.slots = [2]*draft{d}
+			m.look(p)
+			m.replay(p)
+			m.sayYes(p)
+		}
 	case move < 15:
 		m.answer(p, []string{"no", "", d.Words()}[m.random.IntN(3)])
 	case move < 17 && p.slots[0] != nil:
 		m.answer(p, p.slots[0].Words())
-	case p.reading != "" && (!p.isCareful || m.draftWith(p.reading).Record == nil || p.reading == m.record.Words()):
+	default:
+		m.sayYes(p)
+	}
+}
+
+func (m *model) sayYes(p *person) {
+	if p.reading != "" && (!p.isCareful || m.draftWith(p.reading).Record == nil || p.reading == m.record.Words()) {
 		m.answer(p, "yes")
 	}
 }

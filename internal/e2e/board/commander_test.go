@@ -64,6 +64,15 @@ func TestWithoutTheMailboxAFenceThatIsOnItsWayOutlastsAChangeOfProposal(t *testi
 	if got := s.trustee(0).status(); got.Stage != board.Fenced || len(got.Signed()) != 3 {
 		t.Errorf("fenced by files: %+v", got)
 	}
+
+	// To this trustee the fenced epoch could be one from long ago, so it goes on in the next.
+	late := s.trustee(3).attend()
+	s.Expect(late.await("Nothing is proposed yet"), "in epoch 1")
+	for i := range 3 {
+		s.trustee(i).run(0, "trustee", "sign", commander.path("audit/record"), "--trust", "trust", "--key", "mine.key", "--yes")
+	}
+	commander.run(0, amended...)
+	s.Expect(late.await("The last recovery is OVER"), "Brought trust up to epoch 2", "Attending as trustee-4, in epoch 2")
 }
 
 func TestAScriptCollectsSignaturesFromTheMailboxAndFromFiles(t *testing.T) {

@@ -29,7 +29,8 @@ func closeAfterSeconds(c *closingIn) func(int) bool {
 }
 
 func TestOnAnIdleLogATrusteeIsReadyAtTheNewestNoteThatItsAuditCovers(t *testing.T) {
-	checked := &audit.Result{Standing: &settle.Standing{Head: new(head.Head)}, Findings: &findings.Findings{Head: checkpoint.Tree{Size: 10}}}
+	checked := &audit.Result{Standing: &settle.Standing{Head: new(head.Head)}, Findings: new(findings.Findings)}
+	checked.Findings.Head.Size = 10
 	s := &Standby{Auditor: &audit.Auditor{Request: audit.Request{From: checked}}, isReady: true}
 	for size, isCovered := range map[uint64]bool{10: true, 11: false} {
 		note := new(checkpoint.Signed)
