@@ -430,3 +430,18 @@ func FuzzParseListing(f *testing.F) {
 		}
 	})
 }
+
+func TestTheLetterAndPassOfRelease0170AreRead(t *testing.T) {
+	inScene(t, func(s *scene) {
+		for _, m := range s.mirrors {
+			s.must(os.CopyFS(m.dir, os.DirFS("testdata/v0.17.0/mailbox")))
+			m.restart()
+		}
+		s.expect("fence")
+		file, err := os.ReadFile("testdata/v0.17.0/pass")
+		s.must(err)
+		if pass, err := ParsePass(file); err != nil || !pass.Signed() {
+			s.t.Errorf("%+v, %v", pass, err)
+		}
+	})
+}

@@ -88,3 +88,12 @@ func FuzzParseFile(f *testing.F) {
 		}
 	})
 }
+
+func TestTheNotesOfRelease0170AreRead(t *testing.T) {
+	r, id := openNotes("testdata/v0.17.0", quiet).NewReader(), entry.ID{1}
+	want := Note{5, id.Short(), 100, []string{"ALPHA"}, true, []Value{{"netname", "OLD", "NEW", "0102"}}, 2}
+	got, _ := r.Note(5, id)
+	if by, _ := r.LoggedBy(2); !reflect.DeepEqual(got, want) || by.Unix() != 50 {
+		t.Errorf("%+v, and the entries before it by %v", got, by)
+	}
+}
