@@ -1,9 +1,10 @@
-package history
+package history_test
 
 import (
 	"encoding/json"
 	"testing"
 
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -22,9 +23,9 @@ func TestNoProofHidesOrInventsAVerdict(t *testing.T) {
 	testenv.Slow(t)
 	for size := range 8 {
 		list := someVerdicts(size)
-		q, root, end := NewQuarantine(list), list.Root(), uint64(3*size+3)
+		q, root, end := history.NewQuarantine(list), list.Root(), uint64(3*size+3)
 		for index := range end {
-			var honest Neighbours
+			var honest history.Neighbours
 			b, _ := json.Marshal(q.Around(index))
 			_ = json.Unmarshal(b, &honest)
 			if v, err := honest.Find(root, index); err != nil || (v == nil) != (list.Find(index) == nil) {
@@ -47,12 +48,12 @@ func TestNoProofHidesOrInventsAVerdict(t *testing.T) {
 }
 
 func FuzzSubjectSurvivesItsText(f *testing.F) {
-	for _, text := range []string{"10.1/16", "as1.10", "[2001:db8::1]", Subject{}.String(), "inside:10.0.0.0/8"} {
+	for _, text := range []string{"10.1/16", "as1.10", "[2001:db8::1]", history.Subject{}.String(), "inside:10.0.0.0/8"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if s, err := ParseSubject(text); err == nil {
-			if again, err := ParseSubject(s.String()); err != nil || again != s || s.Range != (number.Range{}) && !s.Range.Valid() {
+		if s, err := history.ParseSubject(text); err == nil {
+			if again, err := history.ParseSubject(s.String()); err != nil || again != s || s.Range != (number.Range{}) && !s.Range.Valid() {
 				t.Errorf("%q gives %v, then %v, %v", text, s, again, err)
 			}
 		}

@@ -32,7 +32,7 @@ type basedSet struct {
 	first, last trust.SignedBase
 }
 
-func openBases(t *testing.T, binary string, founded, chain *trust.Chain) {
+func openBases(t *testing.T, founded, chain *trust.Chain) {
 	a := must(archive.Open("replica", archive.Options{}))
 	defer a.Close()
 	entries := must(a.Log.Read(0, int(a.Log.Size()), new(segment.Buffer)))
@@ -61,7 +61,7 @@ func openBases(t *testing.T, binary string, founded, chain *trust.Chain) {
 		s.goesOnToTheLastBase(t, "the mirror's base", start)
 	}
 	s.goesOnToTheLastBase(t, "the audit's progress", must(saved.ReadReplay("audit")))
-	s.useTrusteesDirectory(t, binary)
+	s.useTrusteesDirectory(t)
 }
 
 func (s basedSet) checkRecord(t *testing.T, founded *trust.Chain) {
@@ -97,7 +97,7 @@ func (s basedSet) goesOnToTheLastBase(t *testing.T, name string, from *replay.Re
 	}
 }
 
-func (s basedSet) useTrusteesDirectory(t *testing.T, binary string) {
+func (s basedSet) useTrusteesDirectory(t *testing.T) {
 	progress := must(saved.ReadReplay(saved.Folder("sitting", &s.first)))
 	if progress.Origin != s.first.BaseID || progress.Size != s.last.Size || progress.Quarantine.Root() != s.chain.Current().Record.QuarantineRoot {
 		t.Errorf("the trustee's progress goes from %v to %d, with the verdicts %v", progress.Origin, progress.Size, progress.Quarantine)

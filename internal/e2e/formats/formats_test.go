@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/mod/semver"
@@ -21,7 +22,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/progress"
-	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/drill/cluster/clustertest"
 	"meridian.example/cadastre/internal/incident/dispute"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -49,6 +50,10 @@ const (
 
 var check = logtest.Must
 
+var binary string
+
+func TestMain(m *testing.M) { clustertest.Main(m, &binary) }
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
@@ -59,8 +64,7 @@ func must[T any](value T, err error) T {
 // Nothing here may use the network: a set's addresses were those of its day. The
 // Raft log and the fence's answers are opened by their own packages' tests.
 func TestEveryFormatOfEveryReleaseStillOpens(t *testing.T) {
-	binary := must(cluster.FindBinary(t.Context(), t.TempDir()))
-	t.Run("watch positions", func(t *testing.T) { resumeEveryWatch(t, binary) })
+	t.Run("watch positions", resumeEveryWatch)
 	for _, set := range must(fs.Glob(os.DirFS("testdata"), "v*")) {
 		t.Run(set, func(t *testing.T) {
 			dir := t.TempDir()
@@ -68,36 +72,47 @@ func TestEveryFormatOfEveryReleaseStillOpens(t *testing.T) {
 			t.Chdir(dir)
 			founded := must(trust.Parse(must(os.ReadFile("trust"))))
 			chain := must(founded.Extend(must(trust.ParseRecord(must(os.ReadFile("audit/record"))))))
-			t.Run("backup check", func(t *testing.T) { checkBackup(t, binary, set) })
-			t.Run("commands", func(t *testing.T) { openByCommand(t, binary) })
+			t.Run("commands", openByCommand)
 			t.Run("archive", func(t *testing.T) { openArchive(t, chain) })
 			t.Run("progress", func(t *testing.T) { openProgress(t, chain) })
 			t.Run("witness", func(t *testing.T) { openWitness(t, founded) })
-			t.Run("member", func(t *testing.T) { openMember(t) })
-			t.Run("stripped certificate", func(t *testing.T) { refuseStrippedCertificate(t, binary) })
+			t.Run("member", openMember)
+			t.Run("stripped certificate", refuseStrippedCertificate)
 			if semver.Compare(set, "v0.4.0") >= 0 {
-				t.Run("files since 0.4.0", func(t *testing.T) { openNewerFiles(t, binary) })
+				t.Run("files since 0.4.0", openNewerFiles)
 			}
 			if semver.Compare(set, "v0.9.0") >= 0 {
-				t.Run("files since 0.9.0", func(t *testing.T) { openRoutesAndStatements(t, binary) })
+				t.Run("files since 0.9.0", openRoutesAndStatements)
 			}
 			if semver.Compare(set, "v0.12.0") >= 0 {
-				t.Run("AS sets", func(t *testing.T) { openASSets(t, binary) })
+				t.Run("AS sets", openASSets)
 			}
 			if semver.Compare(set, "v0.15.0") >= 0 {
-				t.Run("key with a range", func(t *testing.T) { openKeyWithARange(t, binary) })
+				t.Run("key with a range", openKeyWithARange)
 			}
 			if semver.Compare(set, "v0.16.0") >= 0 {
-				t.Run("bases", func(t *testing.T) { openBases(t, binary, founded, chain) })
+				t.Run("bases", func(t *testing.T) { openBases(t, founded, chain) })
 			}
 		})
 	}
 }
 
-func checkBackup(t *testing.T, binary, set string) {
+// Each check waits a second for the registry, so all run at once, however few the cores.
+func TestTheBackupOfEveryReleaseIsStillChecked(t *testing.T) {
+	var checks sync.WaitGroup
+	for _, set := range must(fs.Glob(os.DirFS("testdata"), "v*")) {
+		checks.Go(func() { t.Run(set, func(t *testing.T) { checkBackup(t, set) }) })
+	}
+	checks.Wait()
+}
+
+func checkBackup(t *testing.T, set string) {
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, os.DirFS(filepath.Join("testdata", set))))
 	down := httptest.NewServer(http.NotFoundHandler()) // in place of the registry, which the check asks
 	defer down.Close()
 	cmd := exec.CommandContext(t.Context(), binary, "backup", "check", "backup", "--trust", "trust", "--replica", down.URL, "--timeout", "1s")
+	cmd.Dir = dir
 	out, _ := cmd.CombinedOutput()
 	status, want := 0, "Every entry is in checkpoint 2:"
 	if set == "v0.1.0" { // which put no verdicts in a backup
@@ -108,7 +123,7 @@ func checkBackup(t *testing.T, binary, set string) {
 	}
 }
 
-func openByCommand(t *testing.T, binary string) {
+func openByCommand(t *testing.T) {
 	for line, want := range map[string]string{
 		"verify receipt":                         "transfer 198.51.100.0/25",
 		"verify answer":                          "198.51.100.1",
@@ -124,7 +139,7 @@ func openByCommand(t *testing.T, binary string) {
 	}
 }
 
-func openNewerFiles(t *testing.T, binary string) {
+func openNewerFiles(t *testing.T) {
 	notice := must(filepath.Glob("notices/MEMBER-*.notice"))[0]
 	out, err := exec.CommandContext(t.Context(), binary, "verify", "--trust", "trust", notice).CombinedOutput()
 	if err != nil || !strings.Contains(string(out), "198.51.100.128/25") {
@@ -145,7 +160,7 @@ func openNewerFiles(t *testing.T, binary string) {
 	}
 }
 
-func openRoutesAndStatements(t *testing.T, binary string) {
+func openRoutesAndStatements(t *testing.T) {
 	out, err := exec.CommandContext(t.Context(), binary, "export", "--trust", "trust", "--source", "replica", "--format", "vrp").CombinedOutput()
 	if err != nil || !strings.Contains(string(out), "198.51.100.0/25") {
 		t.Errorf("the route is not exported: %v\n%s", err, out)
@@ -160,7 +175,7 @@ func openRoutesAndStatements(t *testing.T, binary string) {
 	}
 }
 
-func openASSets(t *testing.T, binary string) {
+func openASSets(t *testing.T) {
 	out, err := exec.CommandContext(t.Context(), binary, "export", "--trust", "trust", "--source", "replica", "--format", "rpsl").CombinedOutput()
 	if text := string(out); err != nil || !strings.Contains(text, " AS-IMPORTED") || strings.Count(text, "AS-0") != 300 || strings.Contains(text, "AS64501") {
 		t.Errorf("the sets are not exported: %v\n%.2000s", err, out)
@@ -171,7 +186,7 @@ func openASSets(t *testing.T, binary string) {
 	}
 }
 
-func openKeyWithARange(t *testing.T, binary string) {
+func openKeyWithARange(t *testing.T) {
 	out, err := exec.CommandContext(t.Context(), binary, "export", "--trust", "trust", "--source", "replica", "--format", "rpsl").CombinedOutput()
 	if err != nil || !strings.Contains(string(out), "CUSTOMER") {
 		t.Errorf("the customer's record is not exported: %v\n%.2000s", err, out)
@@ -186,7 +201,7 @@ func openKeyWithARange(t *testing.T, binary string) {
 	}
 }
 
-func refuseStrippedCertificate(t *testing.T, binary string) {
+func refuseStrippedCertificate(t *testing.T) {
 	c, path := must(certificate.Parse(must(os.ReadFile("audit/certificate")))), filepath.Join(t.TempDir(), "stripped")
 	c.Quarantine, c.Unlisted = nil, 1
 	if err := os.WriteFile(path, must(c.Marshal()), 0o644); err != nil {

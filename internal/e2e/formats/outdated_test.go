@@ -72,7 +72,6 @@ type outdated struct {
 var quickSets = map[string]bool{"v0.7.0-unmirrored": true, "v0.14.0-no-mirrors": true, "v0.11.0-unwitnessed": true}
 
 func eachOutdated(t *testing.T, scene func(*outdated)) {
-	binary := must(cluster.FindBinary(t.Context(), t.TempDir()))
 	for _, path := range must(filepath.Glob("testdata/outdated/*.zip")) {
 		name, path := strings.TrimSuffix(filepath.Base(path), ".zip"), must(filepath.Abs(path))
 		t.Run(name, func(t *testing.T) {
@@ -80,12 +79,12 @@ func eachOutdated(t *testing.T, scene func(*outdated)) {
 				testenv.Slow(t)
 			}
 			t.Parallel()
-			scene(startOutdated(t, binary, path))
+			scene(startOutdated(t, path))
 		})
 	}
 }
 
-func startOutdated(t *testing.T, binary, set string) *outdated {
+func startOutdated(t *testing.T, set string) *outdated {
 	files, packed := t.TempDir(), must(zip.OpenReader(set))
 	defer packed.Close()
 	check(t, os.CopyFS(files, packed))

@@ -27,7 +27,7 @@ import (
 // In it are the position that the release printed and, from 0.8.0 on, what it kept in --state.
 const watchSet = "testdata/watch"
 
-func resumeEveryWatch(t *testing.T, binary string) {
+func resumeEveryWatch(t *testing.T) {
 	dir := t.TempDir()
 	check(t, os.CopyFS(dir, os.DirFS(watchSet)))
 	t.Chdir(dir)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 const root = "../../.."
@@ -196,6 +198,7 @@ var (
 )
 
 func TestEveryCommandAndFlagShownExists(t *testing.T) {
+	testenv.Slow(t)
 	bin := t.TempDir()
 	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", bin, root+"/cmd/...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
