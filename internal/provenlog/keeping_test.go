@@ -158,6 +158,7 @@ func TestAnInterruptedPassGoesOnWhereItStopped(t *testing.T) {
 }
 
 func TestNewEntriesCostOnlyThemselves(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	m, own := newMirrors(t, stitch.ChunkSize+60_000), Sources{OwnCopy: t.TempDir()}
 	m.pass(t, m.open(t, own))

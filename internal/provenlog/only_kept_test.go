@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/internal/store/archive/tiles"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // A keptLog is a log that an own copy holds.
@@ -46,6 +47,7 @@ func (k keptLog) among(t *testing.T, nodes ...slowNode) *Log {
 }
 
 func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	const chunks = 4 // None may be decoded in a bubble, since the decoders' channels are shared with other tests.
 	kept := newKeptLog(t, chunks)

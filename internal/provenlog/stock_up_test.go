@@ -8,9 +8,11 @@ import (
 	"meridian.example/cadastre/internal/provenlog/owncopy"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestStockingUpGoesBackwardsAndFetchesNothingTwice(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	m, own := newMirrors(t, 4*stitch.ChunkSize+10), Sources{OwnCopy: t.TempDir()}
 	whole := m.pass(t, m.open(t, Sources{OwnCopy: t.TempDir()}))

@@ -11,9 +11,11 @@ import (
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestWhatThereIsNoRoomForIsNotDownloadedToSeeThatItIsStillHeld(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	m, own := newMirrors(t, 2*stitch.ChunkSize), Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}
 	prove := func() (l *Log, sent int64) {

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
@@ -21,7 +22,7 @@ var histories = flag.Uint64("histories", 24, "how many random histories to repla
 func TestMain(m *testing.M) {
 	flag.Parse()
 	if testing.Short() {
-		*histories = min(*histories, 3)
+		*histories = min(*histories, 1)
 	}
 	m.Run()
 }
@@ -90,6 +91,7 @@ func TestTheFastReplayFindsTheOneBadSignatureInACleanLog(t *testing.T) {
 
 // These limits matter only to a record that nothing else has touched for a while.
 func TestTheFastReplayKeepsTheLimitsOnQuietRecords(t *testing.T) {
+	testenv.Slow(t)
 	h := newHistory(1)
 	eachName := func(names []entry.Name, do func()) {
 		for _, h.focus = range names {
@@ -113,6 +115,7 @@ func TestTheFastReplayKeepsTheLimitsOnQuietRecords(t *testing.T) {
 }
 
 func TestTheFastReplayImportsOverExpiredTombstonesOnly(t *testing.T) {
+	testenv.Slow(t)
 	// Only a change prunes, so it matters whether one came first, and in which chunk.
 	for _, before := range []string{"no change", "a change in an earlier chunk", "a change in its chunk"} {
 		h := newHistory(1)

@@ -59,6 +59,7 @@ func given(b []byte) (ranges []number.Range) {
 }
 
 func TestNoNoteHidesASignatureOrAChangeOfHolder(t *testing.T) {
+	testenv.Slow(t)
 	for _, attack := range []string{"takeover", "imported", "resale"} {
 		t.Run(attack, func(t *testing.T) {
 			t.Parallel()

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
@@ -89,6 +90,7 @@ func TestALeaderResumesThePartsOfItsPredecessor(t *testing.T) {
 }
 
 func TestPartsCountAsProgressButNotForEver(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	mirror := f.mirror.Handler()

@@ -43,6 +43,7 @@ func (g *registry) awaitWitnesses() {
 }
 
 func TestOldDisksAnswerNoReadWhileTheMirrorIsDown(t *testing.T) {
+	testenv.Slow(t)
 	// One round is told by a majority that lacks it, and two by the witnesses alone.
 	for _, c := range []struct{ rounds, replicas int }{{1, 1}, {2, 3}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {

@@ -77,6 +77,7 @@ func (h *heldReply) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestLostRoundThatOutlastsATryIsTakenAtTheNext(t *testing.T) {
+	testenv.Slow(t)
 	for _, path := range []string{droppedPath, "/log/"} {
 		t.Run(strings.Trim(path, "/"), func(t *testing.T) {
 			mux, held := http.NewServeMux(), newHeldReply()

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/reconcile"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
 
@@ -243,6 +244,7 @@ func TestAnImportedHolderTakesAnIDThatCannotBeItsHandle(t *testing.T) {
 }
 
 func TestAHolderKeepsItsHandleAndIsFoundByALaterOrganisation(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	const set = "\nas-set: AS-B\nmembers: AS9\n"
 	dump := func(key string) string {

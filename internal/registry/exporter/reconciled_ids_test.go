@@ -134,6 +134,7 @@ func TestAnIDThatIsAMembersHandleHoldsUpNoOtherField(t *testing.T) {
 }
 
 func TestIDsThatShiftAmongHoldersAreNoSales(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	for name, history := range map[string][]string{
 		"one leaves":            {"1 2 3 4 5 6", "1 - 2 3 4 5"},

@@ -32,6 +32,7 @@ func withExcusedDocument(t *testing.T) (*Archive, []document.Key, Options) {
 
 // Two hung peers would cost each leader its turn, and a new mirror would not be fed.
 func TestACompleteArchiveAsksNoPeerAgainForAnExcusedDocument(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ restarted, filling bool }{
 		"running": {}, "restarted": {restarted: true}, "unless it has yet to seek that one": {filling: true},

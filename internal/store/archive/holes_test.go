@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
 )
 
@@ -68,6 +69,7 @@ func TestASeedWithAHoleThatNobodyGaveUpIsRefused(t *testing.T) {
 }
 
 func TestAHoleThatNobodyGaveUpIsNotCompleteUntilFilled(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	eachHole(t, func(t *testing.T, entries [][]byte, hole merkle.Subtree) {
 		a := open(t, withLog(t, founded(t), entries, hole), Options{Trust: founded(t)})

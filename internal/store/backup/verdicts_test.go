@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -17,6 +18,7 @@ import (
 )
 
 func TestVerdictsThatTheDiskDoesNotTakeAreNotCalledMissing(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	const count = 600_000 // too many to keep in memory
 	verdicts := make(verdict.List, count)

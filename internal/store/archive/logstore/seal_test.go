@@ -10,9 +10,11 @@ import (
 
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestSealingAppendsToItsSegmentWhateverACrashOrALinkLeft(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	entries := logtest.Tiny(1, 0, 2*chunk+5)
 	start, root := filled(t, entries[:chunk+5]), logtest.Root(entries)

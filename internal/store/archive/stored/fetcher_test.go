@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 var must = logtest.Must
@@ -237,6 +238,7 @@ func TestFalseHintsAreFollowedByAnotherSources(t *testing.T) {
 }
 
 func TestHostileFilesCostOnlyTime(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	s := load(t)
 	random := rand.New(rand.NewPCG(1, 2))

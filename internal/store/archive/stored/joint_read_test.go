@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // A faulty node sends the first half of each chunk as it should, and leaves each read of the rest to a fault.
@@ -105,6 +106,7 @@ func TestAnotherNodeGoesOnFromTheSameByte(t *testing.T) {
 }
 
 func TestHintsCrossOnlyAWideLink(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	s := load(t)
 	for speed, wanted := range map[int]bool{2_000_000: false, 100_000_000: true} {
