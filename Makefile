@@ -4,6 +4,12 @@
 # in every build: the programs fall back at run time on other processors, and give the
 # same results. See journal/signatures.md and journal/sums.md.
 GO      := GOEXPERIMENT=simd go
+# Tables for a debugger take a tenth of the compiling, and half of the linking. Stack traces and profiles need none. The flags are
+# exported so that tests, the programs that they build and lint share one cache. `install` and `dist` keep the tables.
+NO_TABLES := -gcflags=all=-dwarf=false -ldflags=-w
+USUAL_FLAGS := $(filter-out $(NO_TABLES),$(shell go env GOFLAGS))
+export GOFLAGS := $(NO_TABLES) $(USUAL_FLAGS)
+install dist: GOFLAGS := $(USUAL_FLAGS)
 VERSION := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' internal/cli/command/version.go)
 COMMIT  := $(shell test -e .git && git describe --always --dirty --abbrev=12 --exclude '*' 2>/dev/null)
 LDFLAGS := -X meridian.example/cadastre/internal/cli/command.commit=$(COMMIT)
@@ -38,7 +44,7 @@ demo: build
 PACKAGES = $(or $(patsubst meridian.example/cadastre/%,./%,$(shell $(GO) list ./...)),$(error go list found no packages))
 # Nearly every test of these packages runs a whole cluster, or a whole recovery. Elsewhere, testenv.Slow marks single tests.
 SLOW    := ./internal/drill/rehearsal ./internal/incident/recovery ./internal/drill/model/modeltest ./internal/replay/worker \
-	./internal/drill/promises ./internal/drill/simulation
+	./internal/drill/promises ./internal/drill/simulation ./internal/incident/mentions
 # These take longest at full size. They start first, so that none ends alone.
 LONGEST := ./internal/incident/recovery ./internal/replay ./internal/drill/rehearsal ./internal/drill/model/modeltest
 E2E      = $(filter-out ./internal/e2e/formats ./internal/e2e/manual,$(filter ./internal/e2e/%,$(PACKAGES)))
@@ -51,19 +57,23 @@ QUICK    = $(filter-out $(SLOW) $(E2E) $(DRILL),$(PACKAGES))
 
 # A slow package keeps eight cores busy. Two run at least, so that one computes while the other waits.
 PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
+# A quick package spends much of its time waiting, and keeps about one core busy.
+QUICK_AT_ONCE = $(shell n=$$(($$(nproc) / 4)); echo $$((n > 4 ? n : 4)))
 # The other builds' tests leave most of a large machine idle, so they run side by side.
 TIERS_AT_ONCE = $(shell [ $$(nproc) -ge 16 ] && echo 2 || echo 1)
 # The timeout only ends a package that hangs.
 TIMEOUT  = $(shell [ $$(nproc) -ge 16 ] && echo 1h || echo 3h)
+# The compiler and the linker live for seconds, so they need not collect garbage. The tests keep the collector as it is.
+TOOLS    = -toolexec 'env GOGC=off GOMEMLIMIT=1GiB'
 # Results are not cached, since the cache cannot see the programs that tests build. Lint runs vet.
-TEST     = test -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout $(TIMEOUT)
-# `go test -p` also limits the compilers, so the tests are compiled first, on every core. A rarer collection saves a tenth of that work.
-COMPILE  = list -export -test -deps >/dev/null
+TEST     = test $(TOOLS) -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout $(TIMEOUT)
+# `go test -p` also limits the compilers, so the tests are compiled first, one package on each core. See journal/compile-time.md.
+COMPILE  = GOMAXPROCS=1 $(GO) list -export -test -deps -p $$(nproc) $(TOOLS) >/dev/null
 
 # The quick tier. It includes the demo, which robs and recovers a registry of real processes.
 test: enough-files
-	@GOGC=400 $(GO) $(COMPILE) $(QUICK)
-	@$(GO) $(TEST) -short $(QUICK)
+	@$(COMPILE) $(QUICK)
+	@$(GO) $(TEST) -p $(QUICK_AT_ONCE) -short $(QUICK)
 
 # Every test, on the build that is released, and some again on other builds.
 test-all: enough-files
@@ -76,7 +86,7 @@ test-faults: enough-files
 
 # All but the fault tests, at full size.
 test-slow: enough-files
-	@GOGC=400 $(GO) $(COMPILE) ./...
+	@$(COMPILE) ./...
 	@$(GO) $(TEST) $(LONGEST) $(filter-out $(LONGEST) $(FAULTS),$(PACKAGES))
 
 # Tests hold both ends of every link, and Go raises the soft limit on files by itself.
