@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
@@ -40,11 +41,32 @@ func open(t testing.TB, chain *trust.Chain, dir string, replicas ...string) *cli
 	return c
 }
 
-// hasty returns a client that gives up quickly, for calls that must fail.
-func hasty(t testing.TB, chain *trust.Chain, dir string, replicas ...string) *client.Client {
-	c := must(client.New(chain, client.Options{Dir: dir, Replicas: replicas, Timeout: 500 * time.Millisecond}))
-	t.Cleanup(c.Close)
-	return c
+// failure returns the error of a call that must fail, from a client that gives up quickly. If the call
+// ran out of time before it had judged a reply, the machine was slow, and a new client gets more.
+func failure(t testing.TB, chain *trust.Chain, dir, replica string, call func(*client.Client) error) error {
+	for timeout := 500 * time.Millisecond; ; timeout *= 2 {
+		c := must(client.New(chain, client.Options{Dir: dir, Replicas: []string{replica}, Timeout: timeout}))
+		err := call(c)
+		if c.Close(); !transport.IsTimeout(err) || timeout > 30*time.Second {
+			return err
+		}
+		t.Logf("after %v: %v", timeout, err)
+	}
+}
+
+func failedFind(t testing.TB, chain *trust.Chain, dir, replica, query string) error {
+	return failure(t, chain, dir, replica, func(c *client.Client) error {
+		_, err := c.Find(t.Context(), query)
+		return err
+	})
+}
+
+// failedSubmit sends copies of the change, so that no try leaves the next in doubt.
+func failedSubmit(t testing.TB, chain *trust.Chain, replica string, change *client.Change) error {
+	return failure(t, chain, t.TempDir(), replica, func(c *client.Client) error {
+		_, err := c.Submit(t.Context(), must(client.ParseChange(change.Marshal())))
+		return err
+	})
 }
 
 // proxy stands between a client and a server. Edit sees each request with a
@@ -270,10 +292,11 @@ func TestHungReplicaHoldsUpOnlyAFewCalls(t *testing.T) {
 }
 
 func TestAClientNeverGoesBehindWhatAnotherOnItsMemoryHasSeen(t *testing.T) {
+	t.Parallel()
 	r, stale, dir := servertest.New(t), servertest.New(t), t.TempDir()
 	alice := r.Member("ALICE", "10.1.0.0/16")
 	stale.Member("ALICE", "10.1.0.0/16")
-	behind := hasty(t, r.Trust, dir, stale.URL())
+	behind := open(t, r.Trust, dir, stale.URL())
 	seen := must(behind.Find(t.Context(), "10.1.0.1")).Head.Number
 	must(open(t, r.Trust, dir, r.URL()).Do(t.Context(), assignment(alice, "10.1.0.1"), keys("ALICE")))
 	if answer, err := behind.Find(t.Context(), "10.1.0.1"); err == nil {

@@ -92,8 +92,8 @@ func TestHostileReplicaIsRejectedAndTheNextIsAsked(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
 			holderAt(t, open(t, r.Trust, dir, honest), "10.1.0.1")
-			if answer, err := hasty(t, r.Trust, dir, hostile).Find(t.Context(), "10.1.0.1"); err == nil {
-				t.Fatalf("accepted %+v", answer.Holder)
+			if err := failedFind(t, r.Trust, dir, hostile, "10.1.0.1"); err == nil {
+				t.Fatal("the answer was accepted")
 			}
 			c := open(t, r.Trust, dir, hostile, honest)
 			for range 3 {
@@ -112,7 +112,7 @@ func TestEarlierSealCannotPassOffAnOldState(t *testing.T) {
 	hostile := serveView(t, r, func(v *server.View) {
 		v.State, v.Seal, v.SealProof = old.State, old.Seal, must(tlog.ProveRecord(v.Tree.N, old.Tree.N-1, r))
 	})
-	if _, err := hasty(t, r.Trust, t.TempDir(), hostile).Find(t.Context(), "10.1.0.1"); err == nil || !strings.Contains(err.Error(), "last entry") {
+	if err := failedFind(t, r.Trust, t.TempDir(), hostile, "10.1.0.1"); err == nil || !strings.Contains(err.Error(), "last entry") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -163,7 +163,7 @@ func TestForkWithTheSameNumberAndTimeIsNotTakenForABadProof(t *testing.T) {
 	r.Member("ALICE", "10.1.0.0/16")
 	fork.Member("THIEF", "10.1.0.0/16")
 	holderAt(t, open(t, r.Trust, dir, r.URL()), "10.1.0.1")
-	_, err := hasty(t, r.Trust, dir, fork.URL()).Find(t.Context(), "10.1.0.1")
+	err := failedFind(t, r.Trust, dir, fork.URL(), "10.1.0.1")
 	checkEvidence(t, r.Trust, err)
 }
 
@@ -195,7 +195,7 @@ func TestBadConsistencyProofIsNotCalledAFork(t *testing.T) {
 		}
 		return forward()
 	})
-	_, err := hasty(t, r.Trust, dir, liar).Find(t.Context(), "10.1.0.1")
+	err := failedFind(t, r.Trust, dir, liar, "10.1.0.1")
 	if _, fork := errors.AsType[*client.ForkError](err); fork || !errors.Is(err, checkpoint.ErrInconsistent) {
 		t.Errorf("got %v", err)
 	}

@@ -17,14 +17,14 @@ import (
 func TestProxysErrorInJSONIsNoRefusal(t *testing.T) {
 	for _, code := range []string{"gateway_timeout", api.CodeBusy} {
 		r, change := aliceWrites(t)
-		c := hasty(t, r.Trust, t.TempDir(), proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+		url := proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
 			status, body := forward()
 			if req.URL.Path == api.PathSubmit {
 				return http.StatusGatewayTimeout, []byte(`{"code":"` + code + `","message":"no reply"}`)
 			}
 			return status, body
-		}))
-		if _, err := c.Submit(t.Context(), change); client.OutcomeOf(err) != api.Unknown {
+		})
+		if err := failedSubmit(t, r.Trust, url, change); client.OutcomeOf(err) != api.Unknown {
 			t.Errorf("after a 504 with the code %q, a saved change ends with: %v", code, err)
 		}
 	}

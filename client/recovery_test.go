@@ -40,8 +40,8 @@ func TestClientFollowsARecoveryAndNeverReturnsToTheOldEpoch(t *testing.T) {
 	for _, handle := range []string{"A", "B", "C"} { // longer than the recovered log
 		stolen.Member("THIEF-"+handle, "10.9.0."+string('0'+handle[0]-'A'))
 	}
-	if answer, err := hasty(t, r.Trust, dir, heedless(t, stolen.URL())).Find(t.Context(), "10.9.0.0"); err == nil {
-		t.Errorf("went back to %s", answer.Head.Number)
+	if err := failedFind(t, r.Trust, dir, heedless(t, stolen.URL()), "10.9.0.0"); err == nil {
+		t.Error("it went back to the earlier epoch")
 	}
 }
 
@@ -109,7 +109,7 @@ func TestNewerTrustFileRetiresTheRememberedEpoch(t *testing.T) {
 	fenced := r.Clone().URL()
 	holderAt(t, open(t, r.Trust, dir, fenced), "10.1.0.1")
 	r.Recover(nil)
-	if _, err := hasty(t, r.View().Chain, dir, fenced).Find(t.Context(), "10.1.0.1"); !errors.Is(err, trust.ErrOldEpoch) {
+	if err := failedFind(t, r.View().Chain, dir, fenced, "10.1.0.1"); !errors.Is(err, trust.ErrOldEpoch) {
 		t.Errorf("got %v", err)
 	}
 	if head := must(open(t, r.View().Chain, dir, r.URL()).Refresh(t.Context())); head.Number.Epoch != 2 {

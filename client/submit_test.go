@@ -99,13 +99,13 @@ func TestRefusalIsNeverReportedAfterAnAttemptThatMayHaveLanded(t *testing.T) {
 
 func TestUnreachableRegistryIsARefusalUnlessTheFileWasSentBefore(t *testing.T) {
 	r, change := aliceWrites(t)
-	c := hasty(t, r.Trust, t.TempDir(), testenv.RefusingURL(t))
-	_, err := c.Submit(t.Context(), change)
+	url := testenv.RefusingURL(t)
+	err := failedSubmit(t, r.Trust, url, change)
 	if refusal, ok := errors.AsType[*client.RefusedError](err); !ok || !refusal.Temporary {
 		t.Errorf("got %v", err)
 	}
 	change.InDoubt = true
-	if _, err := c.Submit(t.Context(), must(client.ParseChange(change.Marshal()))); client.OutcomeOf(err) != api.Unknown {
+	if err := failedSubmit(t, r.Trust, url, change); client.OutcomeOf(err) != api.Unknown {
 		t.Errorf("got %v", err)
 	}
 }
@@ -119,7 +119,7 @@ func TestReceiptMustHoldTheSignersOwnChange(t *testing.T) {
 		c.Sign(trusttest.Key("ALICE"))
 		return r.Submit(context.Background(), batch)
 	}}, server.Config{})
-	_, err := hasty(t, r.Trust, t.TempDir(), url).Submit(t.Context(), change)
+	err := failedSubmit(t, r.Trust, url, change)
 	if client.OutcomeOf(err) != api.Unknown || !strings.Contains(err.Error(), "is another") {
 		t.Errorf("got %v", err)
 	}
