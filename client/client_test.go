@@ -46,8 +46,10 @@ func open(t testing.TB, chain *trust.Chain, dir string, replicas ...string) *cli
 func failure(t testing.TB, chain *trust.Chain, dir, replica string, call func(*client.Client) error) error {
 	for timeout := 500 * time.Millisecond; ; timeout *= 2 {
 		c := must(client.New(chain, client.Options{Dir: dir, Replicas: []string{replica}, Timeout: timeout}))
+		began := time.Now()
 		err := call(c)
-		if c.Close(); !transport.IsTimeout(err) || timeout > 30*time.Second {
+		cutShort := err != nil && time.Since(began) >= timeout || transport.IsTimeout(err)
+		if c.Close(); !cutShort || timeout > 30*time.Second {
 			return err
 		}
 		t.Logf("after %v: %v", timeout, err)
