@@ -19,7 +19,7 @@ func TestAnExtendedCountIsAtLeastThatOfOneRun(t *testing.T) {
 			t.Error("no count was extended")
 		}
 	})
-	for seed := range *histories / 2 {
+	for seed := range max(1, *histories/2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := newHistory(seed)

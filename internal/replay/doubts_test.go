@@ -29,7 +29,7 @@ func shortHistory(seed uint64) *history {
 }
 
 func TestEveryMachineCountsTheSameCost(t *testing.T) {
-	for seed := range *histories / 2 {
+	for seed := range max(1, *histories/2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := shortHistory(seed)

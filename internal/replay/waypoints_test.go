@@ -15,7 +15,7 @@ func TestNeitherKeepingAWaypointNorGoingOnFromOneChangesTheResult(t *testing.T) 
 			t.Error("no history had a waypoint")
 		}
 	})
-	for seed := range *histories / 3 {
+	for seed := range max(1, *histories/3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := newHistory(seed)

@@ -58,7 +58,7 @@ func readingOnlyFrom(index uint64, newReader func() replay.Reader) func() replay
 }
 
 func TestWorkersGoOnFromAnEarlierState(t *testing.T) {
-	for seed := range *histories / 2 {
+	for seed := range max(1, *histories/2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := shortHistory(seed)
@@ -74,7 +74,7 @@ func TestWorkersGoOnFromAnEarlierState(t *testing.T) {
 }
 
 func TestWorkersGoOnWithTheReplayWhereSealsCostTooMuch(t *testing.T) {
-	for seed := range *histories / 3 {
+	for seed := range max(1, *histories/3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := shortHistory(seed)
@@ -94,7 +94,7 @@ func TestWorkersGoOnWithTheReplayWhereSealsCostTooMuch(t *testing.T) {
 }
 
 func TestWorkersGiveUpAtTheSameAllowanceAsOneMachine(t *testing.T) {
-	for seed := range *histories / 2 {
+	for seed := range max(1, *histories/2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			job := shortHistory(seed).job()
