@@ -48,7 +48,8 @@ func failure(t testing.TB, chain *trust.Chain, dir, replica string, call func(*c
 		c := must(client.New(chain, client.Options{Dir: dir, Replicas: []string{replica}, Timeout: timeout}))
 		began := time.Now()
 		err := call(c)
-		cutShort := err != nil && time.Since(began) >= timeout || transport.IsTimeout(err)
+		_, unanswered := errors.AsType[*client.UnavailableError](err)
+		cutShort := unanswered && time.Since(began) >= timeout || transport.IsTimeout(err)
 		if c.Close(); !cutShort || timeout > 30*time.Second {
 			return err
 		}
