@@ -160,6 +160,9 @@ func TestAReplicaThatFailsMidwayCostsTheOthersOnlyTime(t *testing.T) {
 		"frozen": func(ctx context.Context) { <-ctx.Done() },
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name == "frozen" {
+				testenv.Slow(t) // the quick tier has it on a bubble's clock, without sockets
+			}
 			t.Parallel()
 			s, first, last := someState(t, 1), wait(t), wait(t)
 			middle := failing(t, func(_ http.ResponseWriter, r *http.Request) {

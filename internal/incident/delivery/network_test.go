@@ -52,6 +52,19 @@ type machine struct {
 	out, in  wire
 	accepted chan net.Conn
 	closed   <-chan struct{}
+	// onPiece, if set, takes the replica's place whenever it is sent a piece.
+	onPiece http.HandlerFunc
+}
+
+func (m *machine) handler() http.Handler {
+	routes := m.routes()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if m.onPiece != nil && r.URL.Path == piecePath {
+			m.onPiece(w, r)
+		} else {
+			routes.ServeHTTP(w, r)
+		}
+	})
 }
 
 func (m *machine) Accept() (net.Conn, error) {
@@ -84,7 +97,7 @@ func inNetwork(t *testing.T, test func(*network)) {
 		for i := range 5 {
 			m := &machine{Receiver: &Receiver{Seed: filepath.Join(t.TempDir(), "seed"), LogKey: logKey, Logger: quiet}, accepted: make(chan net.Conn), closed: t.Context().Done()}
 			m.caller.dial = n.dialerOf(m)
-			server := &http.Server{Handler: m.routes()}
+			server := &http.Server{Handler: m.handler()}
 			go server.Serve(m) //nolint:errcheck // it ends with the test
 			t.Cleanup(func() { m.close(); _ = server.Close() })
 			address := fmt.Sprintf("replica-%d:7000", i)

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -161,6 +162,28 @@ func FuzzAListOfFilesMakesNoneElsewhereOrOfOtherBytes(f *testing.F) {
 			if !filepath.IsLocal(file.Name) || filepath.Clean(file.Name) == "state" || file.Size != 0 {
 				t.Errorf("with no blocks, it made %q of %d bytes", file.Name, file.Size)
 			}
+		}
+	})
+}
+
+func TestAReplicaThatFreezesMidwayIsLeftOnceItsPatienceRunsOut(t *testing.T) {
+	s := someState(t, 1)
+	dir := writeSeed(t, s)
+	inNetwork(t, func(n *network) {
+		const frozen = 1
+		n.replicas[frozen].onPiece = func(http.ResponseWriter, *http.Request) {
+			<-n.Context().Done()
+			panic(http.ErrAbortHandler) // or the server would linger over the unread body
+		}
+		began, sender := time.Now(), n.newSender()
+		sender.Prepare(n.Context(), s)
+		missed := sender.Finish(n.Context(), dir, s.Root())
+		if !slices.Equal(missed, []string{n.members[frozen].Addr}) || n.seeded() != 4 {
+			n.Errorf("it missed %v, and %d replicas have the seed", missed, n.seeded())
+		}
+		// It is tried once ahead of the seed, and once with it.
+		if took := time.Since(began); took > 2*directPatience+hopPatience {
+			n.Errorf("the delivery took %v", took)
 		}
 	})
 }
