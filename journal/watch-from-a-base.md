@@ -51,7 +51,7 @@ Three things cannot be proven from it, and the watch names each where it could m
 | Compressing the entries that a recovery set aside: the same | 22.3 MB | 13.0 MB |
 | That, and no second watch while the extract is made: its first watch | 36.1 MB | 12.0 MB |
 
-Two things were not foreseen. A watch that began seconds after the recovery took an older base and pulled 125 MB, since the trustees were still sending the state's pieces. They now send the count and the carry first; that gain was not measured. And reading the log took about 185 bytes an entry, where it is stored in 102. The likely cause is that the feed asks a second mirror after a second, even if the first is delivering. That is not mended, and bears on the tail.
+Two things were not foreseen. A watch that began seconds after the recovery took an older base and pulled 125 MB, since the trustees were still sending the state's pieces. They now send the count and the carry first; that gain was not measured. And reading the log took about 185 bytes an entry, where it is stored in 102. The likely cause is that the feed asks a second mirror after a second, even if the first is delivering. [That was so, and is mended](many-members-at-once.md#the-tail), and the pages above have since given way to excerpts.
 
 The random test found one bug: a holder that never existed has no count, and the forgeries that name it were taken for a false base.
 
@@ -60,8 +60,16 @@ An attack found two more:
 - **Retired trustees could hide a sale, with status 0.** A checkpoint shows its epoch to be the newest for an hour, and the watch took that checkpoint from a replica. So for an hour after a record had replaced the trustees, a replica that hid it made their false base count, although the watch then followed the mirrors into the new epoch. It now asks the mirrors for their epochs as it asks for their vouches. No vouch counts unless most of them have shown one, since a lone answer may be the liar's. What remains is the moment in which an honest mirror has yet to hear of the record, while the other honest one is silent. Demanding a checkpoint of the last 30 s would instead have sent every member to the whole log during a fence.
 - **A binary page of 4 MiB allocated 498 MiB,** as 1.4 million empty entries, in a watch or in a replica that asked a hostile mirror. The parser now refuses more than a page's limit. The watch's peak fell from 413 to 51 MB.
 
-## What was to go, and stays
+## What served the long first read
 
-- **The second watch,** which reports while the first checks the contacts. A registry whose trustees have never sat still has the whole read. With a sitting every 90 days the tail is up to 2.5 GB, or 22 minutes at 15 Mbit/s. Alarms would wait that long.
-- **Positions of 0.6.0 and 0.7.0.** Without their fingerprints, a resumed watch would count any key that a stolen one had added before the position. The fingerprints leave out those that came after the first watch.
-- **`--believe-history`,** which is still the only quick start without a base.
+Three things were first kept, since a registry with no base still has the whole read, and a tail can be 2.5 GB. They went a release later. The test for each was whether some member would get a wrong alert without it, or miss one.
+
+| What went | Why it had been kept | What the tests showed |
+|---|---|---|
+| The second watch, which reported on the replicas' word while the first checked the contacts | Alarms wait for the read | They are late, and none is lost: a sale, a forged edit and a recovery during the read all come afterwards, in order. The second watch had itself passed that forged edit, and corrected that later. |
+| The keys in positions of 0.6.0 and 0.7.0 | A resumed watch would count a key that a stolen one had added | So does an unbroken watch, which puts the addition to the member. Every attack on those positions that has a test is still flagged, by the check against the holder's past. |
+| `--believe-history` | The only quick start without a base | It was the one switch that skipped a check. It is still accepted, and does nothing. |
+
+The plain removal did give wrong alerts. If a key had been replaced since an old position, the watch counted neither the old key nor the new one, and flagged all of the member's own changes. A watch that is stopped during its check had the same problem, and already took the keys from the past. Old positions now go that way too.
+
+The price is time. A first watch reports nothing until it has read the tail: at 15 Mbit/s up to 22 minutes, or nine hours at 600 million changes if the trustees have never sat. It says so at its start. A position of 0.7.0 now needs a replica, once.

@@ -121,7 +121,11 @@ func (in *incident) runCrowd(ctx context.Context) error {
 	stopEdits()
 	r := sumUpCrowd(members)
 	r.CPUSeconds["replicas"], r.CPUSeconds["mirrors"] = cpuOf(in.cluster.Replicas)-replicas, cpuOf(in.cluster.Mirrors)-mirrors
-	r.Updates, in.result.Crowd = load.SumUpEdits(<-edits, time.Now()), r
+	sent := <-edits
+	r.Updates, in.result.Crowd = load.SumUpEdits(sent, time.Now()), r
+	if failed := slices.DeleteFunc(sent, func(e load.Edit) bool { return e.Err == nil }); len(failed) > 0 {
+		in.Log.Printf("updates failed from %.1f to %.1f s after the members began", failed[0].Ended.Sub(began).Seconds(), failed[len(failed)-1].Ended.Sub(began).Seconds())
+	}
 	in.Log.Printf("%d of %d members had finished after %.1f s; checking their lists", r.Members-r.Unfinished, r.Members, r.Seconds)
 	return errors.Join(ctx.Err(), cmp.Or(failures...), in.checkLists(ctx, members))
 }
