@@ -56,7 +56,8 @@ func (f *field) tick() bool {
 	}
 	f.ticks++
 	lead := slices.IndexFunc(f.running, func(r *runner) bool {
-		return r.counted <= f.worth && r.lately >= max(steadyBytes, r.proven/2, best*3/4)
+		hasSlowed := r == f.running[len(f.running)-1] && r.lately < r.proven/2 // beside a later one, it has only a share of the link
+		return r.counted <= f.worth && r.lately >= max(steadyBytes, best*3/4) && !hasSlowed
 	})
 	if lead < 0 {
 		return len(f.idle) > 0 && f.ticks >= 1<<(2*min(len(f.running)-1, 2))

@@ -22,12 +22,13 @@ func TestARaceFetchesTwiceOnlyFromASourceThatDragsOrLies(t *testing.T) {
 		mostTime  time.Duration
 		mostBytes float64
 	}{
-		"fills the link":      {func(time.Duration) float64 { return linkRate }, false, alone * 105 / 100, 1.05 * need},
-		"is slow to begin":    {func(d time.Duration) float64 { return linkRate * min(1, d.Truncate(2*time.Second).Seconds()) }, false, alone * 106 / 100, 1.05 * need},
-		"is silent":           {func(time.Duration) float64 { return 0 }, false, alone * 105 / 100, 1.05 * need},
-		"drags":               {func(time.Duration) float64 { return linkRate / 10 }, false, alone * 125 / 100, 1.2 * need},
-		"drags after a trial": {func(d time.Duration) float64 { return linkRate / (1 + 9*min(1, d.Truncate(30*time.Second).Seconds())) }, false, alone * 135 / 100, 1.3 * need},
-		"fills it with a lie": {func(time.Duration) float64 { return linkRate }, true, 5 * alone, 5 * need},
+		"fills the link":                    {func(time.Duration) float64 { return linkRate }, false, alone * 105 / 100, 1.05 * need},
+		"is slow to begin":                  {func(d time.Duration) float64 { return linkRate * min(1, d.Truncate(2*time.Second).Seconds()) }, false, alone * 106 / 100, 1.05 * need},
+		"has a rival that is slow to begin": {func(d time.Duration) float64 { return linkRate * (1 - d.Seconds()/1e4) }, false, alone * 106 / 100, 1.05 * need},
+		"is silent":                         {func(time.Duration) float64 { return 0 }, false, alone * 105 / 100, 1.05 * need},
+		"drags":                             {func(time.Duration) float64 { return linkRate / 10 }, false, alone * 125 / 100, 1.2 * need},
+		"drags after a trial":               {func(d time.Duration) float64 { return linkRate / (1 + 9*min(1, d.Truncate(30*time.Second).Seconds())) }, false, alone * 135 / 100, 1.3 * need},
+		"fills it with a lie":               {func(time.Duration) float64 { return linkRate }, true, 5 * alone, 5 * need},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var pulled, pulling atomic.Int64
@@ -35,6 +36,9 @@ func TestARaceFetchesTwiceOnlyFromASourceThatDragsOrLies(t *testing.T) {
 			f := &Feed{config: Config{Trouble: func(error) {}}, heads: newHeads(), cosigned: began.Add(time.Hour), renewed: began.Add(time.Hour)}
 			f.config.Mirrors, f.reader.chain = []string{"/"}, trusttest.Found(t, trusttest.Founding(4, 3, 0))
 			_, err := race(t.Context(), f, []string{"first", "b", "c"}, "it", 2*need, func(ctx context.Context, source string) (int, error) {
+				if source == "b" && name == "has a rival that is slow to begin" && !sleep.For(ctx, 2*trialTicks*slowAfter) {
+					return 0, ctx.Err()
+				}
 				pulling.Add(1)
 				defer pulling.Add(-1)
 				for have := 0.0; have < need || source == "first" && c.lies; {
@@ -42,7 +46,7 @@ func TestARaceFetchesTwiceOnlyFromASourceThatDragsOrLies(t *testing.T) {
 						return 0, errors.New("stopped")
 					}
 					all := float64(pulling.Load())
-					rate := min(linkRate/all, c.rate(time.Since(began)))
+					rate := min(linkRate/all*(1-all/100), c.rate(time.Since(began)))
 					if source != "first" {
 						rate = (linkRate - rate) / max(1, all-1)
 					}
