@@ -41,7 +41,16 @@ Entries after the base cost 185 bytes each. The watch asked a second mirror afte
 
 The first version judged only the source that began first. When that was silent, the second and third fetched everything twice, which the test with a simulated link showed at once.
 
-TAILRESULT
+The second passed that test, and on a real link still pulled a third too much. It held a source to half its best rate even beside a rival, with which it had to share the link, and so never stopped that rival. The simulation had missed it, since there a rival took its half at once.
+
+| `--whole-log` on 7.1 million entries, stored in 706 MB, at 15 Mbit/s | Pulled |
+|---|---|
+| A second mirror after one second | 2,120 MB, and stopped unfinished after 22 minutes |
+| The second version | 932 MB |
+| Now | 866 MB |
+| From one mirror, on a quick link | 705 MB |
+
+Each is one run on an overloaded machine, whose pauses look like a mirror's. That may explain the 23% that is still too much, against under 5% in the simulation, but it was not traced.
 
 ## What it costs
 
@@ -51,6 +60,7 @@ TAILRESULT
 
 ## What is left
 
-- No design gets the two busiest through 15 Mbit/s in 8 minutes with proofs. The busiest's signatures alone take 6 minutes, and its entries as the log stores them 9.
+- 998 finished in 403 s, and two did not, so the aim is missed. No design gets the busiest through 15 Mbit/s in 8 minutes with proofs. Its signatures alone take 6 minutes, and its entries as the log stores them 9. The other would need about 11 as the parts are now.
+- One of two runs had 179 updates fail. Their cause was not recorded, and the other run had none.
 - The victim's watch asks for the cause of each undone change in a round trip of its own.
 - The drill's members share 24 cores, which real ones do not.

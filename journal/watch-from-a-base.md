@@ -51,7 +51,7 @@ Three things cannot be proven from it, and the watch names each where it could m
 | Compressing the entries that a recovery set aside: the same | 22.3 MB | 13.0 MB |
 | That, and no second watch while the extract is made: its first watch | 36.1 MB | 12.0 MB |
 
-Two things were not foreseen. A watch that began seconds after the recovery took an older base and pulled 125 MB, since the trustees were still sending the state's pieces. They now send the count and the carry first; that gain was not measured. And reading the log took about 185 bytes an entry, where it is stored in 102. The likely cause is that the feed asks a second mirror after a second, even if the first is delivering. [That was so, and is mended](many-members-at-once.md#the-tail), and the pages above have since given way to excerpts.
+Two things were not foreseen. A watch that began seconds after the recovery took an older base and pulled 125 MB, since the trustees were still sending the state's pieces. They now send the count and the carry first; that gain was not measured. And reading the log took about 185 bytes an entry, where it is stored in 102. The likely cause is that the feed asks a second mirror after a second, even if the first is delivering. [That was so, and most of it is mended](many-members-at-once.md#the-tail), and the pages above have since given way to excerpts.
 
 The random test found one bug: a holder that never existed has no count, and the forgeries that name it were taken for a false base.
 
