@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"errors"
+
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/segment"
@@ -34,6 +36,15 @@ func (s *servable) takeList(hash entry.Hash) {
 	if !s.archive.hasState() {
 		s.listed.Keys = s.archive.Documents.KeysIfListed(s.first, s.end, hash)
 	}
+}
+
+// scan visits the documents that may be served, and has any damage mended.
+func (s *servable) scan(visit func(document.Key, []byte)) error {
+	damaged, err := s.archive.Documents.ScanWanted(s.first, s.end, s.allows, visit)
+	for _, n := range damaged {
+		s.archive.reportDamage(n)
+	}
+	return errors.Join(err, s.unread)
 }
 
 func (s *servable) allows(k document.Key) bool {

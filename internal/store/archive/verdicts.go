@@ -45,20 +45,20 @@ func KeepsQuarantine(dir string, root entry.Hash) bool {
 }
 
 // verdictsOf returns a recovery's verdicts, or nil if the archive lacks them.
-func (a *Archive) verdictsOf(recovery *trust.Record) *verdict.Store {
-	list, _ := FindQuarantine(context.Background(), []string{a.Dir}, recovery.QuarantineRoot, 0, a.Dir)
+func (p publicFiles) verdictsOf(recovery *trust.Record) *verdict.Store {
+	list, _ := FindQuarantine(context.Background(), []string{p.dir}, recovery.QuarantineRoot, 0, p.dir)
 	return list
 }
 
 // serveQuarantine sends the list that was asked for, or else the latest, whose
 // root the client checks as it must in any case.
-func (a *Archive) serveQuarantine(w http.ResponseWriter, r *http.Request) {
+func (p publicFiles) serveQuarantine(w http.ResponseWriter, r *http.Request) {
 	root, err := entry.ParseHash(r.PathValue("root"))
 	if err != nil {
 		http.Error(w, "name the verdicts by the hexadecimal quarantine root in a recovery's record", http.StatusBadRequest)
 		return
 	}
-	for _, path := range []string{KeptQuarantinePath(a.Dir, root), QuarantinePath(a.Dir)} {
+	for _, path := range []string{KeptQuarantinePath(p.dir, root), QuarantinePath(p.dir)} {
 		f, err := OpenQuarantine(path)
 		if err != nil {
 			continue
