@@ -196,6 +196,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The page's client is the Go client, as WebAssembly](page-in-webassembly.md)
 - [Keys, drafts and signatures in the page](page-keys-and-drafts.md)
 - [The page's screens, and how they are tested](page-screens.md)
+- [Many members' histories at once](many-members-at-once.md)
 
 ## Drills
 
