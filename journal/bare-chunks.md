@@ -1,6 +1,6 @@
 # Chunks without their signatures
 
-**Built as 294e12dc, and taken back by 7f2cf359.** It gains a fifth, and is not safe.
+**Built as 294e12dc, and taken back by 7f2cf359.** It gains about a fifth, and is not safe.
 
 ## The problem
 

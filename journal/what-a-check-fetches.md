@@ -27,6 +27,15 @@ Six years of 6 million changes and 120,000 records, then twenty of 20 million an
 | 15 Mbit/s | 96, then 394 | 106, then 106 | 165, then 472 | 168, then 178 | 562, then 603 |
 
 The load made the two new runs last alike, 134 and 138 s. A third, of 90 s and with 10.5 MB less of state, pulled 85 to 87 MB. What still grows with the wait is the updates that arrive meanwhile.
+
+On 4ac297fe, with `trustee attend`, the twenty years took 335 s. Its trustees pulled 111, 112 and 118 MB, with 608 to 635 MiB and 186 MB of disk. The six years ran twice:
+
+| Six years in | MB pulled | Twenty, as a multiple: bytes | Memory | Disk |
+|---|---|---|---|---|
+| 163 s | 101, 101, 111 | 1.10, 1.11, 1.06 | 1.08, 1.03, 0.89 | 1.16, 1.14, 1.09 |
+| 523 s, starved | 105, 144, 109 | 1.06, 0.78, 1.08 | 1.13, 1.25, 1.23 | 1.11, 1.10, 1.11 |
+
+So the aim of 1.1 is about met, and not in every cell. The longer history also has 11% more records, and a base of 15 MB for 12. No pair with equal states was run.
 At full size the slowest link does not reach the bound in six years' wait, and does in twenty's. It needs 150 to 176 days and would fetch 180, so by arithmetic that is 1.0 to 1.2 times.
 
 ## A liar, and the last chunk
