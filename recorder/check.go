@@ -78,6 +78,7 @@ func check(r *record) *checker {
 	c.checkHolds()
 	c.checkSets()
 	c.checkWatch()
+	each(c.Atoms, c.checkAtom)
 	c.checkStaff()
 	c.checkErrands()
 	each(c.Windows, c.checkWindow)
@@ -767,7 +768,7 @@ func (c *checker) report(only []string) (violations int) {
 		jobs[fmt.Sprint(j.Kind, "=", j.Status)]++
 	}
 	fmt.Println("tools, by exit status:", jobs)
-	fmt.Printf("%d standings of cosigners, %d holds, %d commands on an AS set, %d events of a watch\n", len(c.Stands), len(c.Holds), len(c.SetCalls), len(c.Events))
+	fmt.Printf("%d standings of cosigners, %d holds, %d commands on an AS set, %d events of a watch, %d pages of Atom feeds\n", len(c.Stands), len(c.Holds), len(c.SetCalls), len(c.Events), len(c.Atoms))
 	fmt.Printf("faults: %v\nsubmissions: %v\n%d reads, answered: %v\nlogged: %v\n%d quarantined; %d checkpoints up to %s; %d saved answers given to verify\n",
 		c.Faults, outcomes, len(c.Reads), reads, kinds, len(c.models[c.At.Epoch].skipped), len(c.cosigned), c.At, c.Verified)
 	for _, kind := range slices.Sorted(maps.Keys(c.violations)) {

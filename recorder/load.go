@@ -251,6 +251,9 @@ func (l *load) run(ctx context.Context) {
 	all.Go(func() { timeSelf(ctx) })
 	all.Go(func() { l.watchCosigners(ctx) })
 	all.Go(func() { l.keepWatching(ctx) })
+	for _, n := range l.c.followers {
+		all.Go(func() { l.keepReadingAtoms(ctx, n) })
+	}
 	for i := range l.setters {
 		all.Go(func() { l.setter(ctx, i) })
 	}

@@ -166,6 +166,7 @@ type record struct {
 	Outsiders         []entry.HolderID // see clerks.go
 	Errands           []*errand
 	Thefts            []*theft
+	Atoms             []*atomPage
 
 	// How things stood at the end.
 	Chain      string
