@@ -4,7 +4,7 @@
 # in every build: the programs fall back at run time on other processors, and give the
 # same results. See journal/signatures.md and journal/sums.md.
 GO      := GOEXPERIMENT=simd go
-# Tables for a debugger take a tenth of the compiling, and half of the linking. Stack traces and profiles need none. The flags are
+# Tables for a debugger take a tenth of the compiling, and a third of linking a program. Stack traces and profiles need none. The flags are
 # exported so that tests, the programs that they build and lint share one cache. `install` and `dist` keep the tables.
 NO_TABLES := -gcflags=all=-dwarf=false -ldflags=-w
 USUAL_FLAGS := $(filter-out $(NO_TABLES),$(shell go env GOFLAGS))
