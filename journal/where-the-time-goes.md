@@ -5,7 +5,7 @@ With four parties, half have finished when the second has, and the tail is the l
 
 **The limit** is the time in which the slowest link carries what its party cannot do without: the entries without hints, from the first or from the base on, that base, and the signatures of the updates that came meanwhile. It allows nothing for round trips, faults or computing.
 
-Each figure is one run. No finished run had a wrong verdict among its 5,470, or an update that failed before the fence.
+Each figure is one run. No finished run had a wrong verdict among its 5,470, or, unless that is said, an update that failed before the fence.
 
 ## Before: a hundredth, with no sittings
 
@@ -151,6 +151,42 @@ Wrong guesses:
 
 - The generator asked for 109 GB, since it counted every attack but the standard one at 175 bytes a change.
 - The first sitting was expected to take a quarter of an hour, and the copying of its pieces no time. The copy packs them tightly, which took three minutes a base on one core, and cost a restart.
+
+## A tenth, through the mailbox
+
+9232e83b, with `trustee attend`, under a load of 150 to 300, and on 24 cores. It took **372 s** against a limit of 280, and writes stopped for **9.0 s**. No file was carried, where the same steps by files carry 15.
+
+| Phase | Party | Done at | Computing | On link | On disk | CPU s (of cores) | MB in, out (of link) | Disk MB, I/O wait | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| get ready, 359.5 s | operator | 226.7 | 186.4 | 45.1 | 0.1 | 618.1 (21%) | 6473.0, 69.6 (14%) | 0, 6.4 | trustee-3 112.0, replies 15.8 |
+|  | trustee-1 | 237.7 | 46.8 | 45.8 | 0.3 | 72.0 (5%) | 579.8, 1.2 (13%) | 0, 2.7 | operator 164.7, trustee-3 101.0, replies 0.8 |
+|  | trustee-2 | 238.8 | 43.0 | 91.8 | 0.0 | 69.2 (5%) | 581.9, 1.1 (26%) | 0, 0.0 | operator 120.2, trustee-3 102.5, replies 2.0 |
+|  | trustee-3 | 359.5 | 14.8 | 318.7 | 0.0 | 52.2 (4%) | 607.3, 0.8 (90%) | 0, 0.2 | operator 15.8, replies 10.1 |
+| fence and draft, 4.9 s | operator | 364.4 | 1.5 | 0.0 | 0.0 | 2.1 (5%) | 1.3, 0.4 (0%) | 0, 0.0 | replies 3.2, trustee-2 0.2 |
+|  | trustee-1 | 359.7 | 0.7 | 0.1 | 0.0 | 0.8 (4%) | 0.9, 0.0 (2%) | 0, 0.0 | operator 4.0, replies 0.1 |
+|  | trustee-2 | 359.7 | 0.4 | 0.1 | 0.0 | 0.5 (2%) | 0.6, 0.0 (2%) | 0, 0.0 | operator 4.2, replies 0.2 |
+|  | trustee-3 | 359.5 | 0.1 | 0.1 | 0.0 | 0.1 (1%) | 0.3, 0.0 (3%) | 0, 0.0 | operator 4.4, trustee-2 0.2 |
+| check and sign, 4.1 s | trustee-1 | 365.1 | 1.1 | 0.1 | 0.0 | 1.8 (11%) | 1.9, 0.1 (4%) | 0, 0.0 | trustee-3 2.6, replies 0.3 |
+|  | trustee-2 | 367.0 | 1.2 | 0.2 | 0.0 | 1.6 (10%) | 1.4, 0.1 (6%) | 0, 0.0 | replies 2.0, trustee-3 0.7 |
+|  | trustee-3 | 368.4 | 0.8 | 0.7 | 0.0 | 0.9 (5%) | 1.2, 0.0 (16%) | 0, 0.0 | replies 2.6 |
+| open and serve, 3.3 s | operator | 371.0 | 0.5 | 0.0 | 0.0 | 0.6 (2%) | 0.4, 1.7 (0%) | 0, 0.0 | replies 2.0, replica 0.7 |
+
+The load made the operator's audit take 208 s, against 94 for all its steps on the quiet machine, so the times do not compare with those above. The bytes do. The quickest trustee pulled 584 MB and not 1,190, since its wait now fetches back only to the sitting before the last. The slowest pulled 610, and not 581.
+
+## A ruling that reaches the first entry
+
+`--ruling-from-start`, at a hundredth. Each trustee's copy was bounded to 150 MB, a quarter of the log, as its disk would at full size. The third is the one whose check is killed.
+
+| Logs pulled | First trustee | Second | Third | Links, Mbit/s |
+|---|---|---|---|---|
+| 0.16.0, by files | 1.28 | 1.11 | 1.39 | 100, 50, 15 |
+| 065199f4, attending | 1.07 | 1.05 | 1.36 | 100, 100, 50 |
+
+So the log comes once, **unless the check is killed.** A replay saves nothing until it ends, and the copy keeps only the newest entries, so the restart pulled all the old ones again. At full size a kill at the end would nearly double the download. In the first row the load made 459 updates fail. A run at a tenth was stopped unfinished, for want of time.
+
+## A signer vanishes
+
+With `--spare-link 100@30ms`, the first trustee is killed once the fence is sent, and a fourth starts with a key and the trust file. At a hundredth, on 0.16.0 by files, it pulled 70 MB, and writes stopped for 20.0 s.
 
 ## With 3.3 times the history
 
