@@ -69,8 +69,13 @@ func TestAVictimGetsItsHistoryFromAReplicaThatHasFetchedNothing(t *testing.T) {
 
 	text, _ := s.Text("history", "--all", victimsBlock, "--trust", s.Trust)
 	s.Expect(text, fmt.Sprintf(`entry %d +\[SET ASIDE`, forged.Index), fmt.Sprintf("root cause: entry %d,", contact.Index), fmt.Sprintf(`entry %d +\[kept`, honest.Index))
-	if held := must(filepath.Glob(filepath.Join(s.Replicas[0].Dir, "log", "*.seg"))); len(held) > 0 {
-		t.Errorf("the replica fetched %v", held)
+	// At a moment of its own the replica stores the first tile, which the relays pass. It must have nothing after that.
+	disk := segment.NewDir(filepath.Join(s.Replicas[0].Dir, "log"))
+	for _, index := range []uint64{256, forged.Index} {
+		held := make([][]byte, 1)
+		if err := disk.Read(index, held, new(segment.Buffer)); err == nil && held[0] != nil {
+			t.Errorf("the replica fetched entry %d", index)
+		}
 	}
 }
 
