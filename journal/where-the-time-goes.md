@@ -182,7 +182,7 @@ The load made the operator's audit take 208 s, against 94 for all its steps on t
 | 0.16.0, by files | 1.28 | 1.11 | 1.39 | 100, 50, 15 |
 | 065199f4, attending | 1.07 | 1.05 | 1.36 | 100, 100, 50 |
 
-So the log comes once, **unless the check is killed.** A replay saves nothing until it ends, and the copy keeps only the newest entries, so the restart pulled all the old ones again. At full size a kill at the end would nearly double the download. In the first row the load made 459 updates fail. A run at a tenth was stopped unfinished, for want of time.
+So the log comes once, **unless the check is killed.** The restart began at entry 0, and the copy keeps only the newest entries, so it pulled all the old ones again. In the first row the load made 459 updates fail. A run at a tenth was stopped unfinished, for want of time.
 
 ## A signer vanishes
 
