@@ -54,7 +54,7 @@ Each is one run on an overloaded machine, whose pauses look like a mirror's. Tha
 
 ## What it costs
 
-- **A new replica gives no excerpt until it has the log.** The pages came through the mirrors, 8 at a time, which served one member and no crowd. The sweep passes over what is absent, and the watch waits for 4 µs an entry of the log: 5 minutes here, and 48 at full size, against 9 hours for the whole log. `history` still asks the mirrors.
+- **A new replica gives no excerpt until it has the log.** The pages came through the mirrors, 8 at a time, which served one member and no crowd. The sweep passes over what is absent, and the watch waits at each replica for 4 µs an entry of the log: 5 minutes here, and 48 at full size, against 9 hours for the whole log. `history` still asks the mirrors.
 - **A replica of 0.16.0 gives none,** and a watch that finds no other reads the whole log.
 - **Strangers can slow the sweep,** or fill its 2,048 places from 128 addresses. It keeps to a quarter of the cores and about 400 MB whatever they do, and members then wait, or read the log.
 

@@ -31,6 +31,9 @@ const (
 
 var errNoMirror = errors.New("the registry has no mirror to watch through; name a copy of its log")
 
+// ErrBehind matches a warning that the watch has not reached the present. That no longer holds once a watch with Options.Once has succeeded.
+var ErrBehind = feed.ErrBehind
+
 // Options adjust a watch.
 type Options struct {
 	// Mirrors are the URLs to read. The default is the registry's mirrors.

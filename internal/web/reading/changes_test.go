@@ -131,6 +131,7 @@ func TestAnyDoubtKeepsAListFromBeingComplete(t *testing.T) {
 		"the same, but half confirmed": {func(f *findings) { f.skipBelow = 19; f.restOn(watch.Basis{Unproven: []watch.Stretch{sold}}) }, false},
 		"junk":                         {func(f *findings) { f.restOn(watch.Basis{Junk: 1}) }, false},
 		"trouble":                      {func(f *findings) { f.doubt(errors.New("fenced")) }, false},
+		"a read that took long":        {func(f *findings) { f.doubt(watch.ErrBehind) }, true},
 		"a recovery that undid more":   {func(f *findings) { _ = f.take(watch.Event{Recovery: true, More: true}) }, false},
 	} {
 		f := new(findings)

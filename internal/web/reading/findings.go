@@ -2,6 +2,7 @@ package reading
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -72,6 +73,9 @@ func (f *findings) basis() *watch.Basis {
 }
 
 func (f *findings) doubt(err error) {
+	if errors.Is(err, watch.ErrBehind) { // Any long read is. If it stays so, it is unfinished.
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if text := sentence(err.Error()); !slices.Contains(f.doubts, text) {

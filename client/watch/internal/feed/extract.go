@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/bases"
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
@@ -21,6 +22,8 @@ import (
 
 // With its proof an entry takes as many bytes as provenCost do in the log. Up to fewEntries, that hardly matters.
 const provenCost, fewEntries = 3, 8192
+
+var errAwaited = errors.New("the replicas have yet to give all of the past, and no event is reported or lost meanwhile")
 
 // An Interest says which of a base's entries a reader needs: those that name a holder, and others' at the numbers that it watches.
 type Interest struct {
@@ -84,9 +87,7 @@ func (f *Feed) Abridge(ctx context.Context, vouched []trust.SignedBase, interest
 	for _, signed := range vouched {
 		b, err := f.openBase(ctx, signed, head)
 		if err == nil {
-			x := &extractor{feed: f, base: b, named: map[entry.HolderID]*naming{}, verdicts: map[uint64]*verdict.Verdict{}}
-			x.shelf = &shelf{dir: f.config.Client.Dir(), carried: map[uint64][]sig.PublicKey{}}
-			x.indexes = indexes{http: f.reader.http, tree: b.Tree, least: head.Number}.at(tidy(f.config.Client.Replicas())...)
+			x := f.newExtractor(b, head.Number, f.config.Client.Dir(), tidy(f.config.Client.Replicas()))
 			var found []Basis
 			if found, err = x.extract(ctx, interests); err == nil {
 				f.extract = &extract{b.Tree.Size, x.shelf}
@@ -112,6 +113,14 @@ type extractor struct {
 	// verdicts are the carry's, on the shelf's entries.
 	verdicts map[uint64]*verdict.Verdict
 	junk     uint64
+}
+
+func (f *Feed) newExtractor(b *base, head checkpoint.Number, dir string, replicas []string) *extractor {
+	return &extractor{
+		feed: f, base: b, named: map[entry.HolderID]*naming{}, verdicts: map[uint64]*verdict.Verdict{},
+		shelf:   &shelf{dir: dir, carried: map[uint64][]sig.PublicKey{}},
+		indexes: indexes{http: f.reader.http, tree: b.Tree, least: head, waiting: func() { f.WarnIfBlind(errAwaited) }}.at(replicas...),
+	}
 }
 
 // A naming is the entries that name a holder.
@@ -152,8 +161,18 @@ func (x *extractor) extract(ctx context.Context, interests []Interest) (found []
 			unnamed = append(unnamed, excerpt.Want{Subject: history.Subject{Range: s.Numbers}, Span: excerpt.Span{First: s.First, End: s.End}})
 		}
 	}
-	defer x.shelf.sort()
-	return found, x.indexes.walk(ctx, unnamed, x.keep)
+	return found, x.gather(ctx, x.indexes, unnamed, x.keep)
+}
+
+// gather sorts the shelf after each request, since the next may bring the same entry again, which must not count twice.
+func (x *extractor) gather(ctx context.Context, at *indexes, wants []excerpt.Want, keep func(Entry) error) error {
+	for some := range slices.Chunk(slices.DeleteFunc(wants, excerpt.Want.IsEmpty), excerpt.MaxWants) {
+		err := at.walk(ctx, some, keep)
+		if x.shelf.sort(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (x *extractor) isTooMany(entries uint64) bool {
@@ -219,8 +238,7 @@ func (x *extractor) takeNamed(ctx context.Context) (failures error) {
 	}
 	var refused error
 	walk := func(at *indexes, isWanted func(*naming) bool) {
-		failures = errors.Join(failures, at.walk(ctx, wants(isWanted), func(e Entry) error { refused = x.keepNamed(e); return refused }))
-		x.shelf.sort()
+		failures = errors.Join(failures, x.gather(ctx, at, wants(isWanted), func(e Entry) error { refused = x.keepNamed(e); return refused }))
 	}
 	isShort := func(n *naming) bool { return n.given < n.counted }
 	walk(x.indexes, func(n *naming) bool { return isShort(n) || x.mayHaveJunk() }) // An index may have entries that are not counted.

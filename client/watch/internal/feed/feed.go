@@ -270,6 +270,13 @@ func (f *Feed) warnOfFence() {
 func (f *Feed) WarnIfBlind(cause error) {
 	if time.Since(f.complained) > QuietAfter && (f.required != nil || f.age() > QuietAfter) {
 		f.complained = time.Now()
-		f.config.Trouble(f.blind(cause))
+		f.config.Trouble(behind{f.blind(cause)})
 	}
 }
+
+// ErrBehind is each warning of WarnIfBlind.
+var ErrBehind = errors.New("the watch has not reached the present")
+
+type behind struct{ error }
+
+func (b behind) Unwrap() []error { return []error{ErrBehind, b.error} }

@@ -51,6 +51,8 @@ type indexes struct {
 	tree     checkpoint.Tree
 	// least is a checkpoint that has the base, so that an honest replica which lags says so.
 	least checkpoint.Number
+	// waiting is called at least once in turnSlack while a search goes on.
+	waiting func()
 }
 
 // at returns the same indexes, at some replicas only. Many members start at once after a recovery, so each takes another first.
@@ -58,17 +60,6 @@ func (x indexes) at(replicas ...string) *indexes {
 	x.replicas, x.failures = slices.Clone(replicas), nil
 	rand.Shuffle(len(replicas), func(i, j int) { x.replicas[i], x.replicas[j] = x.replicas[j], x.replicas[i] })
 	return &x
-}
-
-// walk gives take the wanted entries in no order, until that fails.
-func (x *indexes) walk(ctx context.Context, wants []excerpt.Want, take func(Entry) error) error {
-	wants = slices.DeleteFunc(slices.Clone(wants), excerpt.Want.IsEmpty)
-	for some := range slices.Chunk(wants, excerpt.MaxWants) {
-		if err := x.finish(ctx, newSearch(x.tree.Size, some, take)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // A search is one request, of which each reply leaves less.
@@ -97,8 +88,9 @@ func newSearch(size uint64, wants []excerpt.Want, take func(Entry) error) *searc
 	return s
 }
 
-// finish has the next replica go on wherever one fails or drags.
-func (x *indexes) finish(ctx context.Context, s *search) error {
+// walk gives take the entries of one request's wants, each once and in no order, until that fails. The next replica goes on wherever one fails or drags.
+func (x *indexes) walk(ctx context.Context, wants []excerpt.Want, take func(Entry) error) error {
+	s := newSearch(x.tree.Size, wants, take)
 	wasted, failures := map[string]time.Duration{}, map[string]int{}
 	for pause := leastPause; len(x.replicas) > 0; pause = min(2*pause, mostPause) {
 		replica, began, given := x.replicas[0], time.Now(), s.given
@@ -106,7 +98,7 @@ func (x *indexes) finish(ctx context.Context, s *search) error {
 		if s.refused != nil || len(s.Left) == 0 || ctx.Err() != nil {
 			return cmp.Or(s.refused, ctx.Err())
 		}
-		if s.given > given {
+		if x.waiting(); s.given > given {
 			pause = leastPause
 		}
 		wait := pause/2 + rand.N(pause)
@@ -152,6 +144,7 @@ func (x *indexes) ask(ctx context.Context, replica string, s *search) (err error
 		if err := s.takePart(part); err != nil {
 			return err
 		}
+		x.waiting()
 		earned := time.Duration(len(part.Entries))*perEntryGiven + time.Duration(part.End-part.First)*perEntryOfLog
 		due = time.Now().Add(min(time.Until(due)+earned, turnSlack))
 		late.Reset(time.Until(due))
