@@ -52,7 +52,7 @@ line for each holder says where to resume.`,
 	cmd.Flags().StringVar(&f.stateDir, "state", "", "keep the positions in this `directory`, and go on from them (default with --exec: in the client's memory)")
 	cmd.Flags().BoolVar(&f.options.Relist, "relist", false, "believe the registry's present contacts and thresholds in place of the position's, and add the numbers that it lists")
 	cmd.Flags().Bool("believe-history", false, "")
-	_ = cmd.Flags().MarkDeprecated("believe-history", "and has no effect: leave it out") // It exists.
+	_ = cmd.Flags().MarkHidden("believe-history") // It exists. To mark it deprecated would put a line among the events.
 	cmd.Flags().BoolVar(&f.options.WholeLog, "whole-log", false, "read the holder's past from the whole log, and take nothing from a base that the trustees vouched for")
 	cmd.Flags().StringArrayVar(&f.drop, "drop", nil, "stop watching these `numbers`, except any that the registry lists as the holder's (repeatable)")
 	return cmd
@@ -61,6 +61,9 @@ line for each holder says where to resume.`,
 func (f *watchFlags) run(cmd *cobra.Command, names []string) error {
 	warn := func(err error) {
 		fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", output.Printable(strings.ReplaceAll(err.Error(), "\n", "; ")))
+	}
+	if cmd.Flags().Changed("believe-history") {
+		warn(errors.New("--believe-history has no effect: leave it out"))
 	}
 	targets, err := f.targets(names)
 	if err = errors.Join(err, f.parseDrop(), f.hook.check()); err != nil {
