@@ -215,3 +215,4 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The checks of the promises for 0.15.0](promise-checks-0.15.md)
 - [Why the tests took so long to compile](compile-time.md)
 - [The checks of the promises for 0.16.0](promise-checks-0.16.md)
+- [The checks of the promises for 0.17.0](promise-checks-0.17.md)
