@@ -188,6 +188,25 @@ So the log comes once, **unless the check is killed.** The restart began at entr
 
 With `--spare-link 100@30ms`, the first trustee is killed once the fence is sent, and a fourth starts with a key and the trust file. At a hundredth, on 0.16.0 by files, it pulled 70 MB, and writes stopped for 20.0 s.
 
+At full size, 4fa8e99a attended through the mailbox, under a load of 60 to 300. There was no time for the link of 15 Mbit/s again, so the three had 100, 50 and 50. They were ready after 18.3 minutes. Writes then stopped for **400 s**, in which the spare pulled 4,828 MB with its link busy for 98% of its check. It peaked at 7,089 MiB, and 9,579 MB of disk. No file was carried.
+
+| Phase | Party | Done at | Computing | On link | On disk | CPU s (of cores) | MB in, out (of link) | Disk MB, I/O wait | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| get ready, 1099.8 s | operator | 974.1 | 502.3 | 477.3 | 0.5 | 4493.8 (51%) | 66122.2, 568.2 (48%) | 20250, 12.9 | trustee-3 91.6, replies 28.2 |
+|  | trustee-1 | 1046.3 | 104.4 | 495.0 | 0.1 | 347.4 (8%) | 6217.4, 2.7 (45%) | 6512, 2.0 | operator 456.9, trustee-3 42.7, replies 0.7 |
+|  | trustee-2 | 1094.2 | 74.6 | 973.9 | 0.0 | 336.3 (8%) | 6117.9, 2.5 (89%) | 6517, 3.6 | operator 43.3, trustee-3 4.6, replies 3.3 |
+|  | trustee-3 | 1099.8 | 75.3 | 976.3 | 0.0 | 330.2 (8%) | 6142.3, 2.5 (89%) | 6512, 3.3 | operator 39.8, replies 8.3 |
+| fence and draft, 6.4 s | operator | 1106.2 | 3.3 | 0.0 | 0.0 | 8.2 (16%) | 1.8, 0.8 (0%) | 9, 0.0 | replies 2.8, trustee-2 0.2 |
+|  | trustee-1 | 1100.0 | 1.2 | 0.0 | 0.0 | 1.3 (5%) | 0.7, 0.0 (1%) | 0, 0.0 | operator 5.0, replies 0.1, trustee-2 0.1 |
+|  | trustee-2 | 1100.1 | 1.2 | 0.1 | 0.0 | 1.3 (5%) | 0.6, 0.0 (2%) | 0, 0.0 | operator 4.9, replies 0.2 |
+|  | trustee-3 | 1099.8 | 0.3 | 0.1 | 0.0 | 0.3 (1%) | 0.5, 0.0 (1%) | 0, 0.0 | operator 5.7, trustee-2 0.2 |
+| check and sign, 393.6 s | trustee-2 | 1109.3 | 23.7 | 14.3 | 0.0 | 31.6 (2%) | 88.5, 2.7 (4%) | 0, 0.0 | spare 353.4, replies 2.1 |
+|  | trustee-3 | 1110.6 | 21.4 | 10.7 | 0.0 | 29.1 (2%) | 65.5, 2.1 (3%) | 0, 0.0 | spare 358.6, replies 3.0 |
+|  | spare | 1499.8 | 8.1 | 384.7 | 0.0 | 162.5 (10%) | 4824.1, 0.8 (98%) | 0, 0.2 | replies 0.8 |
+| open and serve, 3.8 s | operator | 1502.6 | 0.9 | 0.0 | 0.0 | 0.9 (3%) | 0.4, 1.9 (0%) | 0, 0.0 | replies 2.1, replica 0.8 |
+
+Each of the first three pulled 6.2 GB, where 4.8 would do. The first had waited with the entries back to the base at 645,922,816, whose pieces the drill does not keep. So it fetched the newest base meanwhile, and that of the ruling afterwards.
+
 ## With 3.3 times the history
 
 Six years of 20 million changes and 400,000 records, against twenty of 66 million and 440,000. Both ran at once on the loaded machine, in 180 and 266 s.
