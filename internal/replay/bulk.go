@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
-	"strconv"
 	"sync"
 
 	"meridian.example/cadastre/internal/base/memory"
@@ -142,9 +140,6 @@ func (r *run) shardsNeeded() int {
 	shards := (r.Workers + coresEach - 1) / coresEach
 	if shards >= stage.ManyShards {
 		shards++ // for the AS numbers
-	}
-	if more, _ := strconv.Atoi(os.Getenv("TRIAL_SHARDS")); r.From == nil {
-		shards += more
 	}
 	return cmp.Or(r.Shards, min(most, r.mostShards(), shards))
 }

@@ -1,12 +1,6 @@
 package audit
 
 import (
-	"cmp"
-	"os"
-	"runtime"
-	"strconv"
-	"sync"
-
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/coldstart"
@@ -52,18 +46,7 @@ func (s *Setup) Search() *settle.Search {
 	return &settle.Search{Chain: s.Chain, Sources: s.Sources, CutAt: s.CutAt, Dir: s.Dir, Client: s.Client, Log: s.Log}
 }
 
-var trialCores = sync.OnceValue(func() int {
-	cores := runtime.GOMAXPROCS(0)
-	if spare, _ := strconv.Atoi(os.Getenv("TRIAL_SPARE")); spare > 0 {
-		runtime.GOMAXPROCS(cores + spare)
-		return cores
-	}
-	return 0
-})
-
-func (s *Setup) machine() replay.Machine {
-	return replay.Machine{Scratch: s.Dir, Workers: cmp.Or(s.Workers, trialCores())}
-}
+func (s *Setup) machine() replay.Machine { return replay.Machine{Scratch: s.Dir, Workers: s.Workers} }
 
 // A Request is what one audit is for, and what its caller knows already.
 type Request struct {
