@@ -118,3 +118,35 @@ No step of 1.5 times is left: signatures that cost nothing would give 1.4, and I
 - A tail of 100,000 changes still builds a state, and that follows the download. It touches most stored nodes.
 - A trustee who is still downloading does not start on the ruling. That would hide up to 3 s.
 - The copy is a third of a kilobyte a record, as the second load was.
+
+## The documents and the stop
+
+**The mirrors read their whole log to send the documents.** [To leave out padding](bugs/escrow-padded-packs-hide-evidence.md), a mirror decoded and hashed each block that has a document, which is nearly every block. The download itself is small.
+
+| Option | Outcome |
+|---|---|
+| Take the earlier audit's word | No: an intruder may have destroyed evidence since. |
+| Skim the blocks, without their text or hashes | Not built. It still grows with the log, and is a second decoder. |
+| A mirror remembers which packs are clean | Not built. It is more state, and no help after a start. |
+| Send small packs unfiltered | Not built. Padding could again stall a slow link. |
+| **The audit sends the hash of its list of keys, and a mirror whose pack has just those does not look at its log** (2e876170) | Chosen. Any other pack, and any replica, goes the old way. Every document still crosses and is hashed. |
+
+By itself, in a second audit of 10 million changes and 110,115 documents on loopback, with all files in memory: the mirrors took 0.3, 1.6 and 0.5 processor seconds against 10.2, 8.9 and 9.9. The audit took 1.1, 1.4 and 1.3 s against 3.7, 3.2 and 3.3.
+
+**The stop.** A trustee compared each mirror with the head by three requests in a row, which took 1.0 s at 300 ms. They now go at once (5f802813). That was not timed alone, and should save 0.6 s.
+
+| Seconds, in turn on 32 quiet cores | 0.14.0, by files | With both, and `trustee attend` |
+|---|---|---|
+| **To the first update** | **85.9, 84.8, 86.5** | **35.2, 35.3, 34.6** |
+| Writes stopped | 7.9, 7.7, 7.8 | 7.5, 7.2, 7.2 |
+| The operator's audit | 48.4, 48.5, 49.2 | 13.1, 11.5, 11.9 |
+| Its ruling; drafting the fence | 8.3, 7.7, 8.6; 19.5, 19.1, 19.1 | 3.7, 3.6, 4.4; 1.5, 1.4, 1.5 |
+| Waiting for the slowest trustee | 0 | 7.4, 9.6, 7.6 |
+| Sending the fence | 1.4, 1.4, 1.3 | 1.8, 1.8, 1.7 |
+| Checking and signing the record | 4.1, 4.0, 4.1 | 3.2, 2.8, 2.9 |
+| Opening the epoch | 2.0, 1.9, 1.9 | 2.4, 2.4, 2.4 |
+
+The pairs give 0.41, 0.42 and 0.40, so the target of 0.4 is **still missed**, by about a second. The stop is now shorter than 0.14.0's, but why it had risen was never found. The opening's step now includes the last signature's way through the mailbox.
+
+Wrong guess: that the documents were the missing 3 s. The audit fell only from 14 s to 12, and the rest of it was not traced at this size. Nor is it the limit any more.
+The slowest trustee needs about 19 s for the new entries, and only then spends 5 to 6 s on the ruling. To gain more, it must pull less than 18 MB, or start on the ruling while it downloads.

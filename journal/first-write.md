@@ -48,3 +48,17 @@ Field products, SHA-256 and SHA-512 are a third of the processor time, and no ot
 | Its survey, which asks again after 50 ms; the election and the witnesses' word | 75; 70 |
 
 A goal of 0.8 needs 1.2 s more: nearly all of these, or half of them and every idle core.
+
+## A second attempt
+
+Two more changes were tried at 60 million changes, each alone and in turn with 0.14.0 (08adfa76, which was reverted). Its switch for more shards was not run.
+
+| First update, s | | Of 0.14.0's, by pairs |
+|---|---|---|
+| 0.14.0 | 9.50, 9.30, 9.34 | |
+| Unchanged | 9.09, 9.15, 8.64 | 0.96, 0.98, 0.93 |
+| 12 spare processors for the blocked writes, with 32 scanners | 9.32, 9.08, 9.20 | 0.98, 0.98, 0.99 |
+| `go build -pgo`, from a recovery of 6 million other changes | 8.66, 8.04, 9.67 | 0.91, 0.86, 1.04 |
+
+So the aim of 0.95 is **still missed**: the medians give 0.97. The 3% that spare processors gained at 30 million did not recur.
+The guided build gave the two best runs and the worst, on a host that withheld up to 3% of the cores. It is worth more runs, but would have every package compiled twice.

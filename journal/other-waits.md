@@ -20,7 +20,7 @@ The input is `populate --records 1000000 --holders 5988`, exported as a dump of 
 | `notices`: a tile is read once for an entry and its proof, and both are kept for the second letter. Each was read three times, and proven twice. | 3 s of processor time in 10.5 |
 | A notice's entries are checked on all cores, which also serves `verify` | 1.4 s of 2.0 |
 
-On quiet cores, `import` and `reconcile` take [0.28 and 0.33](../docs/figures.md) of their old times. `notices` was only timed on 8 cores of a busy machine: 2.4, 2.7 and 2.2 s, in turn with 5.7, 5.5 and 5.5. That is 0.44, and misses the aim.
+On quiet cores, `import` and `reconcile` take [0.28 and 0.33](../docs/figures.md) of their old times. `notices` was only timed on 8 cores of a busy machine: 2.4, 2.7 and 2.2 s, in turn with 5.7, 5.5 and 5.5. That is 0.44, and missed the aim, until [a second pass](#notices-again).
 
 Manifests, reports, plans and notices are the same bytes as before: on LACNIC's files of 2021 under three sets of flags, on a copy of its dump with 1,850 objects changed or deleted, and on 23 ways of saving a small dump.
 
@@ -31,3 +31,18 @@ Manifests, reports, plans and notices are the same bytes as before: on LACNIC's 
 - **`notices`** spends a third of its processor time loading the whole state, to prove a few holders.
 - **Founding** now surveys its manifest on all cores (1.7 s of 5.9 before), but puts the records into the trie on one (2.8 s). It happens once in a registry's life, and uses the plain rules on purpose: every audit then compares the fast replay with them.
 - **A follower's first start** still downloads the log before it checks it.
+
+## Notices again
+
+Wrong guess: that the state had to be loaded less. A profile had 42% of the processor time in page faults, and the two large letters were made and saved one after the other.
+Each row adds to the one above. They ran in turn on 8 cores at high priority, on a machine under a load of about 100. The files of the first and the last are the same bytes.
+
+| | Seconds | Processor seconds |
+|---|---|---|
+| Before | 5.7, 6.4, 6.2 | 13.5, 13.9, 13.8 |
+| The state loads beside the findings, in huge pages, with no collection (38e73d40) | 4.3, 3.7, 4.1 | 10.8, 8.7, 9.1 |
+| A tile's reader is reused, and not a megabyte allocated for each (2f0c647f) | 3.3, 3.4, 3.9 | 7.6, 7.6, 8.1 |
+| Letters are made and saved side by side (8df39e2b) | 3.4, 3.0, 3.3 | 7.7, 7.8, 8.0 |
+
+On quiet cores it now takes [0.26](../docs/figures.md#notices) of 0.14.0's time, which also wrote drafts. The goal of 0.15 is missed: 7 processor seconds on 8 cores are already 0.14.
+The whole state is still loaded and hashed, and a block is decompressed for each of its eight tiles.

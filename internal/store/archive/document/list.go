@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
-// A node sends only the documents that its log names, and to learn those it decodes the log, which is fifty times
+// A node sends only the documents that its log names, and to learn those it decodes the log, which can be many times
 // their size. A reader that has read the log knows them already. So it sends the hash of its list, and a node whose
 // pack has just those keys need not look. The documents themselves still cross, and are still hashed.
 
