@@ -59,3 +59,7 @@ No promise sets a time here, and the episodes allow two minutes. They took 6 to 
 - A recovery then drops every base, and an upkeep that would write the first such record refuses, as the changelog of 0.16.0 says. If the mirror comes or goes across a restart of `recover`, the fence is drafted again with other words. If it goes after the trustees' yes, they are shown `CHANGED`.
 
 In run l, the slowest edit with 15 witnesses down or lying took 1.46 s, and writes resumed 4.0 to 5.3 s after a ragged start.
+
+## After the last fixes
+
+On c0369ec9, with 40 witnesses, the episodes `sitting,hangups,mailbox-upkeep,ragged-start,all-old-mid-round,bad-witnesses,mailbox-robbery` gave 0 violations in 19,041 operations. `bench recover` gave no wrong verdict on any of the 26 attacks, at 100,000 changes and without workers.
