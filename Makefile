@@ -5,7 +5,7 @@
 # same results. See journal/signatures.md and journal/sums.md.
 GO      := GOEXPERIMENT=simd go
 # Tables for a debugger take a tenth of the compiling, and a third of linking a program. Stack traces and profiles need none. The flags are
-# exported so that tests, the programs that they build and lint share one cache. `install` and `dist` keep the tables.
+# exported so that tests, the programs that they build and lint share one cache. `install` and `dist` keep them for Linux.
 NO_TABLES := -gcflags=all=-dwarf=false -ldflags=-w
 USUAL_FLAGS := $(filter-out $(NO_TABLES),$(shell go env GOFLAGS))
 export GOFLAGS := $(NO_TABLES) $(USUAL_FLAGS)
@@ -14,6 +14,9 @@ VERSION := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' internal/cli/comman
 COMMIT  := $(shell test -e .git && git describe --always --dirty --abbrev=12 --exclude '*' 2>/dev/null)
 LDFLAGS := -X meridian.example/cadastre/internal/cli/command.commit=$(COMMIT)
 RELEASE  = cadastre-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+# Trustees and members also get `cadastre` for their laptops. Servers and drills are for Linux alone.
+PORTS   := darwin-arm64 darwin-amd64 windows-amd64
+FOR_PORT = CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*))
 # What a release holds beside the programs. It is a list, so that stray files such as keys
 # are never packed. The manual's tests check that it lacks no package and no link's target.
 SOURCE  := README.md CHANGELOG.md KNOWN-ISSUES.md LICENSE Makefile go.mod go.sum .ci .gitattributes .gitignore .golangci.yml \
@@ -24,8 +27,8 @@ LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
 # The programs that check the page. They lie in bin, so that no release packs them.
 NPM     := bin/npm/node_modules/.package-lock.json
 
-.PHONY: page build install demo test test-all test-faults test-slow test-portable test-race test-interop enough-files dist \
-	lint lint-plain lint-simd lint-js lint-interop lint-recorder lint-page
+.PHONY: page build install demo test test-all test-faults test-slow test-portable test-race test-interop enough-files dist $(PORTS:%=dist-%) \
+	lint lint-plain lint-simd $(PORTS:%=lint-%) lint-js lint-interop lint-recorder lint-page
 
 # The members' page is the client as WebAssembly. An overlay embeds it, so a plain `go build` has none, and never a stale one.
 PAGE    := -overlay bin/page/overlay.json
@@ -108,7 +111,7 @@ test-interop: $(if $(shell command -v npm),$(NPM))
 
 lint:
 	GOBIN="$(CURDIR)/bin" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) lint-plain lint-simd lint-js lint-interop lint-recorder lint-page
+	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) lint-plain lint-simd $(PORTS:%=lint-%) lint-js lint-interop lint-recorder lint-page
 
 # The vector code is only compiled under GOEXPERIMENT=simd, so both builds are checked.
 lint-plain:
@@ -117,10 +120,15 @@ lint-plain:
 lint-simd:
 	$(GO) vet ./... && GOEXPERIMENT=simd $(LINT) ./...
 
-# The page's program, and the packages that have files for browsers alone. Verifiers must also build for Windows.
+# The page's program, and the packages that have files for browsers alone.
 lint-js:
 	GOOS=js GOARCH=wasm $(LINT) --tests=false ./internal/web/wasm ./client/internal/transport ./internal/base/direct ./internal/base/durable
-	GOOS=windows go build ./certificate ./notice ./receipt ./history ./bases
+
+# This compiles the whole program for each system, and vets the packages that have files of their own for it.
+BY_SYSTEM := ./internal/base/crash ./internal/base/durable ./internal/base/memory ./internal/base/spill ./internal/base/uncached \
+	./internal/cli/console ./internal/crypto/keyfile
+$(PORTS:%=lint-%): lint-%:
+	$(FOR_PORT) $(GO) vet ./cmd/cadastre $(BY_SYSTEM)
 
 lint-interop lint-recorder:
 	cd $(@:lint-%=%) && go mod tidy -diff && go vet ./... && $(LINT) ./...
@@ -132,8 +140,17 @@ lint-page: $(NPM)
 $(NPM): internal/web/package.json internal/web/package-lock.json
 	mkdir -p bin/npm && cp $^ bin/npm && cd bin/npm && npm ci --ignore-scripts --no-audit --no-fund
 
-dist: page
+dist: page $(PORTS:%=dist-%)
 	rm -rf dist/$(RELEASE)
 	CGO_ENABLED=0 $(GO) build $(PAGE) -trimpath -ldflags '$(LDFLAGS)' -o dist/$(RELEASE)/ ./cmd/...
 	tar -cf - --exclude node_modules $(SOURCE) | tar -C dist/$(RELEASE) -xf -
 	tar -C dist -czf dist/$(RELEASE).tar.gz $(RELEASE)
+	cd dist && sha256sum $(RELEASE).tar.gz $(PORTS:%=cadastre-$(VERSION)-%.*) > cadastre-$(VERSION).sha256
+
+$(PORTS:%=dist-%): GOFLAGS := $(NO_TABLES) $(USUAL_FLAGS)
+$(PORTS:%=dist-%): NAME = cadastre-$(VERSION)-$*
+$(PORTS:%=dist-%): dist-%: page
+	rm -rf dist/$(NAME) dist/$(NAME).*
+	$(FOR_PORT) $(GO) build $(PAGE) -trimpath -ldflags '-w $(LDFLAGS)' -o dist/$(NAME)/ ./cmd/cadastre
+	cp -r README.md CHANGELOG.md KNOWN-ISSUES.md LICENSE docs dist/$(NAME)
+	$(if $(filter windows-%,$*),$(GO) run .ci/zip.go dist/$(NAME) > dist/$(NAME).zip,tar -C dist -czf dist/$(NAME).tar.gz $(NAME))

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/internal/base/bounded"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/trust"
 )
 
@@ -72,7 +73,7 @@ func Open(trustFile string, options Options) (*Client, error) {
 	}
 	chain, err := trust.Parse(file)
 	if err != nil {
-		return nil, fmt.Errorf("trust file %s: %w", trustFile, err)
+		return nil, fmt.Errorf("trust file %w", codec.BlameFile(trustFile, file, err))
 	}
 	return New(chain, options)
 }

@@ -4,18 +4,17 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
@@ -207,12 +206,9 @@ func TestStoppedProcessOnTheSameMemoryHoldsNoCallPastItsTimeout(t *testing.T) {
 	r, _ := aliceWrites(t)
 	dir := t.TempDir()
 	holderAt(t, open(t, r.Trust, dir, r.URL()), "10.1.0.1")
-	held := must(os.Open(must(filepath.Glob(filepath.Join(dir, "*")))[0]))
+	held := must(durable.Lock(must(filepath.Glob(filepath.Join(dir, "*")))[0]))
 	defer held.Close()
-	if err := syscall.Flock(int(held.Fd()), syscall.LOCK_EX); err != nil {
-		t.Fatal(err)
-	}
-	defer time.AfterFunc(30*time.Second, func() { _ = syscall.Flock(int(held.Fd()), syscall.LOCK_UN) }).Stop()
+	defer time.AfterFunc(30*time.Second, func() { _ = held.Close() }).Stop()
 	c := must(client.New(r.Trust, client.Options{Dir: dir, Replicas: []string{r.URL()}, Timeout: 4 * time.Second}))
 	defer c.Close()
 	holderAt(t, c, "10.1.0.1") // there is nothing to write

@@ -3,10 +3,11 @@ package client
 import (
 	"context"
 	"os"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"meridian.example/cadastre/internal/base/durable"
 )
 
 func TestATurnIsAwaitedOnlyWhileItsHolderRuns(t *testing.T) {
@@ -24,14 +25,11 @@ func TestATurnIsAwaitedOnlyWhileItsHolderRuns(t *testing.T) {
 		}
 		end()
 
-		stopped, err := os.Open(p.dir)
+		stopped, err := durable.Lock(p.dir)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer stopped.Close()
-		if err := syscall.Flock(int(stopped.Fd()), syscall.LOCK_EX); err != nil {
-			t.Fatal(err)
-		}
 		if _, err := p.TakeTurn(ctx, func() {}); err == nil || ctx.Err() != nil {
 			t.Errorf("behind a stopped run: %v", err)
 		}

@@ -55,7 +55,7 @@ func (c *Client) forgetOldSearches() {
 
 // loadScan returns an empty scan if the file is absent or damaged.
 func loadScan(path string) (s scan) {
-	file, err := os.ReadFile(path)
+	file, err := durable.ReadFile(path)
 	if err != nil || len(file) < len(entry.Hash{}) {
 		return scan{}
 	}

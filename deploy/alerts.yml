@@ -9,12 +9,14 @@ groups:
         annotations:
           summary: The monitor is not running. If it exited with status 4, it found a forgery.
       - alert: CadastreMonitorBehind
-        expr: cadastre_monitor_checked_timestamp_seconds > 0 and time() - cadastre_monitor_checked_timestamp_seconds > 300
+        # A restart sets the metric to 0, so this looks back past it.
+        expr: time() - (max_over_time(cadastre_monitor_checked_timestamp_seconds[2h]) > 0) > 300 and on (job, instance) up
         labels: {severity: page}
         annotations:
           summary: The monitor has not been up to date for five minutes. A forgery would go unseen.
       - alert: CadastreMonitorNeverCurrent
-        expr: cadastre_monitor_checked_timestamp_seconds == 0
+        # The range bridges the restarts of a monitor that keeps dying.
+        expr: max_over_time(cadastre_monitor_checked_timestamp_seconds[5m]) == 0
         for: 1h
         labels: {severity: page}
         annotations:
@@ -25,7 +27,7 @@ groups:
         annotations:
           summary: A follower has found a forgery. Start a recovery.
       - alert: CadastreFollowerBehind
-        expr: time() - cadastre_follower_checked_timestamp_seconds > 120 or cadastre_follower_serving == 0
+        expr: time() - cadastre_follower_checked_timestamp_seconds > 120
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -53,7 +55,7 @@ groups:
         annotations:
           summary: Few more witnesses or mirrors need fail for writes to stop. Run cadastre status.
       - alert: CadastreNodeDown
-        expr: up{job=~"cadastre-(replica|witness|mirror|follower)"} == 0 or cadastre_serving == 0 or cadastre_mirror_ready == 0 or cadastre_witness_ready == 0
+        expr: up{job=~"cadastre-(replica|witness|mirror|follower)"} == 0 or cadastre_serving == 0 or cadastre_follower_serving == 0 or cadastre_mirror_ready == 0 or cadastre_witness_ready == 0
         for: 5m
         labels: {severity: ticket}
         annotations:

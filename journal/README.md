@@ -86,6 +86,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Attending: one command for a trustee](attend.md)
 - [Proposals: what the commander posts](proposals.md)
 - [A newcomer's trial of the runbook](newcomer-trial.md)
+- [Which waits for a frozen cosigner are needed](frozen-cosigners.md)
 
 ## Recovery's speed
 
@@ -130,6 +131,9 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Where a cold replay's cores wait](first-write.md)
 - [What a check fetches](what-a-check-fetches.md)
 - [Chunks without their signatures](bare-chunks.md)
+- [A check that is killed goes on from a stopover](stopovers.md)
+- [Attacking stopovers, a bounded copy, and the program for Windows](attacking-stopovers-and-windows.md)
+- [The runs behind the figures of 0.18.0](figures-0.18.md)
 
 ## Replication and serving
 
@@ -216,3 +220,13 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Why the tests took so long to compile](compile-time.md)
 - [The checks of the promises for 0.16.0](promise-checks-0.16.md)
 - [The checks of the promises for 0.17.0](promise-checks-0.17.md)
+- [The commands on Windows and macOS](other-systems.md)
+- [What became of the known issues of 0.14.0](known-issues-of-0.14.md)
+- [A second reading before 0.18.0](second-reading-0.18.md)
+- [The board's incident on separate machines](separate-machines.md)
+- [An attack on the shortened waits, and on running as a service](attack-0.18-waits-and-service.md)
+- [The checks of the promises for 0.18.0](promise-checks-0.18.md)
+- [The slowest trustee's bytes and round trips](slowest-trustee.md)
+- [An attack on the mirrors' excerpts, before 0.18.0](attack-excerpts-0.18.md)
+- [An hour at the peak](an-hour-at-the-peak.md)
+- [Attacking the saved round trips](attacking-the-saved-round-trips.md)

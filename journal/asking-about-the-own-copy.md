@@ -26,7 +26,7 @@ These are 20 million changes on 8 cores of a busy machine, with 0.15.0 and 0ab48
 | Proofs of entries only; one earlier run | 5.3 | 17.1 |
 | Proofs of stored bytes first | 7.2, 8.0, 8.2 | 15.8, 18.0, 18.5 |
 
-So the end is 4.1 times the first update with the old probes, 3.2 with proofs of entries, and 2.2 with stored bytes. From disks it is 1.35, and [1.4 at 60 million](../docs/figures.md#a-cold-recovery). `recover` has since stopped pausing a second time for the replicas' start, which is 0.55 s by its constants and was not timed. What the daily note saves a prepared incident was not timed by itself.
+So the end is 4.1 times the first update with the old probes, 3.2 with proofs of entries, and 2.2 with stored bytes. From disks it is 1.35, and [1.4 at 60 million](figures.md#a-cold-recovery-in-0170). `recover` has since stopped pausing a second time for the replicas' start, which is 0.55 s by its constants and was not timed. What the daily note saves a prepared incident was not timed by itself.
 
 ## Options that lost
 

@@ -66,7 +66,7 @@ Not built: three open rounds. By the sums that gains 70 to 135 ms, and it change
 
 ## What was measured
 
-[The recorder](../docs/figures.md#serving) lost the leader's site 36 times for each build, in turn, nine in each of four ways, on 32 cores. The host withheld 4 to 12% of them, and 30% in the first run of 0.15.0.
+[The recorder](figures.md#the-loss-of-a-site-at-85fdc045) lost the leader's site 36 times for each build, in turn, nine in each of four ways, on 32 cores. The host withheld 4 to 12% of them, and 30% in the first run of 0.15.0.
 
 | The slowest saved edit of a loss, in seconds | 0.15.0 | 85fdc045 |
 |---|---|---|

@@ -852,3 +852,123 @@ These are three runs of a9099a78. `internal/drill/time-writes.sh D "peak disk ov
 ### A replica's state
 
 A generated record [takes](state-trie.md#smaller-packs) 434 bytes of memory.
+
+## From 0.15.0 to 0.17.0
+
+These left the figures page with 0.18.0, whose [own runs](figures-0.18.md) replace them.
+
+### A prepared incident in 0.17.0
+
+```sh
+cadastre-drill generate --dir D --changes 40000000 --records 2000000 --holders 12000 --attack stolen-keys --rules 7
+cadastre-drill bench incident --dir D --link-copies --prepared --watch-limit 1s --cadastre PROGRAM
+```
+
+All parties have audited up to 100,000 changes before the end. 0.14.0 ran with `--by-files`. The first run of each program was checked for wrong verdicts.
+
+| Seconds, in turn | To the first update | Writes stopped |
+|---|---|---|
+| 0.14.0 | 85.9, 84.8, 86.5 | 7.9, 7.7, 7.8 |
+| Shortly before 0.17.0 | 35.2, 35.3, 34.6 | 7.5, 7.2, 7.2 |
+
+### Replacing a witness in 0.17.0
+
+An [upkeep](../docs/recovery.md#upkeep) ran on the registry of `cadastre-drill up`, on loopback and 8 cores, with three trustees who answer at once. One client wrote throughout, and the figure is the longest gap between its saved writes.
+
+| Seconds, in turn | Writes stopped |
+|---|---|
+| 0.16.0, with files that a script signs in place | 0.80, 0.95, 0.92 |
+| `--wait` and `trustee attend` | 1.08, 1.09, 1.12 |
+| The same, with one mirror frozen | 1.12, 1.25, 1.23 |
+
+### A cold recovery in 0.17.0
+
+`cadastre-drill bench recover --dir H --cadastre PROGRAM` ran on one history of 60 million changes under version 7 of the rules. Both programs peak at about 4 GiB.
+
+| Seconds, in turn | First update | Writes stopped | `recover` exits |
+|---|---|---|---|
+| 0.14.0 | 8.8, 8.2, 8.0 | 1.1, 1.1, 1.1 | 47, 41, 39 |
+| 733aeb72 | 8.9, 8.2, 7.9 | 1.3, 1.1, 1.1 | 12.6, 11.9, 11.1 |
+| 0.14.0, on another host | 9.5, 9.3, 9.3 | | |
+| Shortly before 0.17.0, in turn with that | 9.1, 9.2, 8.6 | | |
+
+### Notices in 0.17.0
+
+`notices` ran on 8 cores, after each program's own `bench recover` of `generate --changes 10000000 --records 1000000 --holders 6000 --attack stolen-keys --rules 7`. Both write 32 notices, and 0.14.0 also 80 drafts.
+
+| Seconds, in turn by twos | |
+|---|---|
+| 0.14.0 | 5.7, 6.6; 5.7, 6.1; 6.4, 6.4 |
+| Shortly before 0.17.0 | 1.5, 1.5; 1.7, 1.7; 1.6, 1.6 |
+
+### Imports in 0.16.0
+
+Both commands ran on 8 cores, with `--publish address`, on the files of a registry with a million records.
+
+| Seconds, in turn | `import` | `reconcile`, with nothing to do |
+|---|---|---|
+| 0.14.0 | 14.7, 13.7, 15.0 | 22.0, 21.9 |
+| 0.16.0 | 3.9, 4.2 | 6.8, 7.5 |
+
+### Serving up to 0.17.0
+
+`internal/drill/time-writes.sh D peak OLD NEW` puts the peak load on five replicas with 4 million records, while 12 of 40 witnesses are down.
+
+| Updates, in ms, in turn | p50 | p99 |
+|---|---|---|
+| 0.14.0 | 195, 167, 151 | 602, 295, 259 |
+| c46f966f | 144, 151, 154 | 245, 281, 266 |
+
+#### A thousand witnesses in 0.17.0
+
+`internal/drill/time-writes.sh D "witnesses starved" OLD NEW` sends 2,000 updates a second among 1,000 witnesses, of which 375 are killed, frozen or lying. All share one machine, with the other build's idle cluster.
+
+| In turn | p99 on 32 cores, s | The replicas' cores | p99 on 8 cores, s | Saved there, a second |
+|---|---|---|---|---|
+| 0.14.0 | 2.33, 2.16, 2.20 | 10.3, 10.2, 11.0 | 10, 10, 4.5 | 2, 434, 1,564 |
+| 0.17.0 | 1.53, 1.97, 1.52 | 8.3, 9.1, 9.0 | 5.7, 3.6, 3.2 | 1,372, 1,611, 1,868 |
+
+#### The loss of a site at 85fdc045
+
+```sh
+SLOW=1 recorder/run -witnesses 40 -far 250ms -far-mirrors 100ms -apart 20ms -followers 0 -setters 0 \
+    -updates 100 -reads 20 -whose leader -how H -faults site,site,site
+```
+
+This loses the leader, a mirror and 8 witnesses, nine times for each `H`, at 85fdc045.
+
+| The slowest saved edit, in seconds | Median | Worst |
+|---|---|---|
+| `hold`: the site's packets are held | 1.71 | 1.88 |
+| `freeze` | 1.54 | 1.74 |
+| `break`: its connections are reset | 1.39 | 1.98 |
+| `kill` | 1.48 | 1.90 |
+
+### Watching in 0.16.0
+
+Each is the bytes of one `watch --once` of 0.16.0 after `bench incident --board`, on `generate --attack board --changes 6000000 --records 400000 --holders 30000`. With `--whole-log` each pulled over 1,300 MB, and printed the same.
+
+| Holder | Its entries | `--from 0` | A first watch |
+|---|---|---|---|
+| A bystander | 40 | 1.8 MB | 1.6 MB |
+| A busy member | 2,685 | 5.3 MB | 4.4 MB |
+| The victim | 5,911 | 13.0 MB | 12.0 MB |
+
+#### Many members in 0.17.0
+
+```sh
+cadastre-drill bench incident --dir D --board --sittings 1 --link-copies --members 1000 \
+    --operator-link 100000@0ms --trustee-links 100000@0ms --sitting-link 100000@0ms --trustee-machine 6:12:100MB
+```
+
+This is one run of 4fa8e99a, on the board's 60 million changes, in memory. The members start at once, against one new replica and two mirrors. Each has 15 Mbit/s, and all share 24 cores. The bytes include the tail.
+
+| | |
+|---|---|
+| Half had finished; 99%; 998 | 200 s; 281 s; 403 s |
+| Unfinished after 8 minutes, with their links nearly full | 2, with 4.8 and 10.8 million changes |
+| The median list; the longest that finished | 37,466 changes in 25.5 MB; 2.0 million in 598 MB |
+| A member's peak memory | 347 MiB |
+| Updates, 200 a second: p50; p99; failed | 139 ms; 432 ms; 0 |
+
+An earlier run was stopped after 5 minutes, with 976 finished. Its p99 was 428 ms, and 179 updates of 60,059 failed, [probably](many-members-at-once.md#the-updates-that-failed) since the members starved the witnesses of cores.

@@ -27,7 +27,7 @@ These are single runs, or two, on 30 million changes.
 **The shard for AS numbers was kept, with 12 shards in all,** since each shard has its own copy of the holdings. It begins at 25 cores, or 17 for a replay that checks few signatures.
 Fewer cores share out their records as before. A history with no AS numbers leaves that shard idle, and has as many others as it had, up to the limit of 16. Workers share records out by the same function, so their protocol has a new version.
 
-[In turn with 0.14.0](../docs/figures.md#a-cold-recovery) the medians give 0.94, but the three pairs give 0.98, 0.92 and 0.99. So the aim is not shown to be met. Twelve shards were not timed against 11 or 14 on a quiet host, nor on the slow shapes or on many records.
+[In turn with 0.14.0](figures.md#a-cold-recovery-in-0170) the medians give 0.94, but the three pairs give 0.98, 0.92 and 0.99. So the aim is not shown to be met. Twelve shards were not timed against 11 or 14 on a quiet host, nor on the slow shapes or on many records.
 
 ## Wrong guesses
 
@@ -62,3 +62,41 @@ Two more changes were tried at 60 million changes, each alone and in turn with 0
 
 So the aim of 0.95 is **still missed**: the medians give 0.97. The 3% that spare processors gained at 30 million did not recur.
 The guided build gave the two best runs and the worst, on a host that withheld up to 3% of the cores. It is worth more runs, but would have every package compiled twice.
+
+## A third attempt
+
+A sample of the goroutines showed 26 of 32 cores busy, while 36 goroutines could run and 13 were in calls to the disk. So cores did stand idle for want of processors.
+These are seconds to the first update at 60 million changes, in three rounds on one machine. All but the first row have the shorter fixed steps below.
+
+| | Seconds | Busy cores |
+|---|---|---|
+| 0.14.0 | 8.13, 7.32, 7.67 | |
+| No other change | 7.90, 7.31, 7.13 | 26 |
+| 15 shards | 7.61, 7.13, 6.59 | 26 |
+| No scanner gives way | 7.41, 6.99, 7.22 | 26 |
+| 15 shards, and 6 scanners give way | 7.45, 7.51, 7.31 | 26 |
+| Spans of 16 chunks | 7.68, 7.30, 7.03 | 26 |
+| 40 scanners | 7.49, 7.65, 7.38 | 26 |
+| 6 chunks on their way to the own copy, and not 20 | 7.72, 7.77, 7.45 | 27 |
+| **`GOMAXPROCS=44`, with 32 scanners** | **7.18, 6.75, 6.73** | 29 |
+| That, and 15 shards | 7.22, 7.20, 6.62 | 29 |
+
+So a long replay now takes three spare processors for every eight cores, on 16 cores or more, unless something limits the process. Three more rounds ran on another machine:
+
+| | Seconds | Of 0.14.0's |
+|---|---|---|
+| 0.14.0 | 8.31, 8.29, 8.31 | |
+| The shorter fixed steps alone | 8.17, 7.82, 7.86 | 0.98, 0.94, 0.95 |
+| **With spare processors, as it stands** | **7.62, 7.42, 7.09** | **0.92, 0.90, 0.85** |
+| And 28 chunks on their way to the copy (878b74e5, reverted) | 8.04, 7.53, 6.98 | 0.97, 0.91, 0.84 |
+| And 15 shards, with a longer backlog | 7.75, 7.37, 7.10 | 0.93, 0.89, 0.85 |
+
+The aim of 0.95 is met, and the goal of 0.8 is not. Spare processors won all six pairs, by 5 to 10%. Why the second attempt saw nothing is not known: its host was noisier, and it had three pairs. Only 32 cores were timed.
+
+The fixed steps were not timed one by one, and together they gave about 0.2 s:
+
+- The seed's state is written while it is built. The fence had waited 120 ms for that.
+- A new replica's survey ends with its quorum if all other witnesses have refused. It had asked those again for 100 ms.
+- The changes to review are listed beside the verdicts, before the fence and after it.
+
+About a second still follows the replay. The largest parts are reading again what the own copy lacks (0.2 s), and a replica's start (0.3 s).

@@ -1,6 +1,6 @@
 # Many members' histories at once
 
-After a recovery every member wants all that ever concerned it. The aim was 1,000 members in 8 minutes, at 60 million changes, while updates keep a p99 of under 2 s. It had never been run, so `bench incident --board --members` came first. [Figures](../docs/figures.md#many-members) has the result.
+After a recovery every member wants all that ever concerned it. The aim was 1,000 members in 8 minutes, at 60 million changes, while updates keep a p99 of under 2 s. It had never been run, so `bench incident --board --members` came first. [Figures](figures.md#many-members-in-0170) has the result.
 
 ## What the load is
 
@@ -50,17 +50,71 @@ The second passed that test, and on a real link still pulled a third too much. I
 | Now | 866 MB |
 | From one mirror, on a quick link | 705 MB |
 
-Each is one run on an overloaded machine, whose pauses look like a mirror's. That may explain the 23% that is still too much, against under 5% in the simulation, but it was not traced.
+Each is one run on an overloaded machine, whose pauses look like a mirror's. That was the guess for the 23% that was still too much, and it was wrong. The race was innocent:
+
+- The chunks' reader did not measure its link, as a trustee's does. It asked for four chunks at once, and gave each 10 s. At 15 Mbit/s they take longer, so it threw them away, blamed the mirror, and read tiles, which are twice the size.
+- It pulled each chunk's hints, 8% more, and never used them.
+
+| The first 4.2 million entries of the full-size log, stored in 345 MB, at 15 Mbit/s | Pulled | Time |
+|---|---|---|
+| 0.17.0 | 451 MB | 260 s |
+| 047ebada | 360 MB | 196 s |
+
+The two ran side by side, once. The hints are 29 MB of that by their size, and the timeouts the rest.
+
+## While the new replicas fetch the log
+
+A new replica gave no excerpt until it had copied the log, which at full size takes nine minutes at 1 Gbit/s, and 86 at 100 Mbit/s. Members waited through just the time in which they ask.
+
+| Option | For and against |
+|---|---|
+| The replica relays a mirror's reply | Earlier watches gain too. But each reader takes one of the 2,048 connections that a mirror allows the leader's address, and two mirrors' streams come in different orders, so the replica could not compare them. |
+| The replica fetches only the blocks that are wanted | A block is 200 kB for each entry. A few members want them all. |
+| **Mirrors run the sweep too** | Chosen. They have the log and its filters already, and give anyone the whole log anyway. Writes wait for them, so a watch asks them only after every replica has refused or dragged. |
+
+One mirror may be the intruder's. For the holder's own entries the trustees' count catches it. For the rest, another node searches the same chunks again. It sends only indexes, about 3 bytes each, unless it has found one that the watch lacks. To take the entries twice would have doubled the bytes, to about the limit of 2 kB a change.
+
+The first version still had each node asked alone once a count fell short. Its test showed that one lying mirror could then make a watch wait out a replica that was fetching: 48 minutes at full size. Now whoever can searches again what each node gave.
+
+These are on the full-size log, up to a base of 676 million entries, at 15 Mbit/s and 80 ms. The registry had not been recovered, so a proxy refused the replica's excerpts, and each watch was stopped at the tail. The machine was overloaded, and all the nodes together got 2 to 5 cores.
+
+| Holder | Changes | From | Pulled | Time |
+|---|---|---|---|---|
+| A bystander | 9,234 | A replica with the log, by 0.17.0's watch | 9.3 MB | 32 s |
+| | 9,234 | Two mirrors | 9.4 MB | 76 s |
+| A busier one | 38,916 | Two mirrors | 30.7 MB | 158 s |
+| A quiet one | 145 | Two mirrors | 1.4 MB | 30 s |
+| The victim, before its theft | 646 | Two mirrors | 2.0 MB | 8 s |
+
+The last three ran at once. Alone, the bystander costs a node 34 s of one core, and the busier one 126, nearly all to read and parse the blocks that the filters allow.
+
+**Thirty members at once did not finish.** Between them they want nearly every block, so each of a list's three rounds reads all 64 GB. The two mirrors had about two cores each, and after five minutes one member was done. A round takes about 500 core-seconds, or a minute on a quarter of 32 cores, but that is arithmetic.
+
+## Strangers
+
+128 addresses could take all 2,048 places, and one rider who asked for every number cost each visit over half a second.
+
+- **Places.** A full sweep takes one from the address that has the most. So the limit of 16 for an address went, which had also held all the members behind a proxy to 16. An IPv6 /48 counts as one address.
+- **Work.** Each visit has about 100 ms of work to give, in equal parts to the addresses that can use it. One that is in debt sits out. A round therefore takes at most about three times as long as reading the log, whoever rides. Work is counted and not timed, so the test is exact.
+
+To let the lightest rider set the pace was considered. A crowd would then never share a chunk, since somebody always wants almost nothing.
+
+With 2,048 riders from 128 addresses, each asking for all of IPv4 and reading at once, the bystander's list took 644 s in place of 32, and was the same. The replica had about four cores. A stranger with thousands of addresses can still fill the places, as it can flood any other call.
+
+## The updates that failed
+
+One run of 1,000 members had 179 updates fail, and kept no reason. With 200 members on 3 million changes and a starved machine, 2,127 failed within 11 s: the leader had 20 of the 25 votes that it needs, and refused writes, as it should. Members ask the witnesses nothing. They only shared their cores, and just three of those could be late, since twelve are down.
+
+The drill now gives its crowd the lowest priority. Two such runs then had no failure in 17,340 and 18,693 updates, though the machine was also less busy. That the first run had the same cause is likely, and not proven. The drill may also have run out of descriptors: 200 members took 13,000 at their peak.
 
 ## What it costs
 
-- **A new replica gives no excerpt until it has the log.** The pages came through the mirrors, 8 at a time, which served one member and no crowd. The sweep passes over what is absent, and the watch waits at each replica for 4 µs an entry of the log: 5 minutes here, and 48 at full size, against 9 hours for the whole log. `history` still asks the mirrors.
-- **A replica of 0.16.0 gives none,** and a watch that finds no other reads the whole log.
-- **Strangers can slow the sweep,** or fill its 2,048 places from 128 addresses. It keeps to a quarter of the cores and about 400 MB whatever they do, and members then wait, or read the log.
+- **Strangers can keep a quarter of a mirror's cores busy,** as they can a replica's.
+- **Two mirrors take a third round,** to check each other.
+- **A watch of 0.17.0 asks no mirror,** and a replica of 0.16.0 gives no excerpt.
 
 ## What is left
 
 - 998 finished in 403 s, and two did not, so the aim is missed. No design gets the busiest through 15 Mbit/s in 8 minutes with proofs. Its signatures alone take 6 minutes, and its entries as the log stores them 9. The other would need about 11 as the parts are now.
-- One of two runs had 179 updates fail. Their cause was not recorded, and the other run had none.
-- The victim's watch asks for the cause of each undone change in a round trip of its own.
+- The victim's watch took a round trip for the cause of each undone change. Fetching those together took its list of 5,398 from 43 and 46 s to 25, of which about 2 s are a shorter tail. What takes the 25 was not traced.
 - The drill's members share 24 cores, which real ones do not.

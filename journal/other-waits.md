@@ -20,7 +20,7 @@ The input is `populate --records 1000000 --holders 5988`, exported as a dump of 
 | `notices`: a tile is read once for an entry and its proof, and both are kept for the second letter. Each was read three times, and proven twice. | 3 s of processor time in 10.5 |
 | A notice's entries are checked on all cores, which also serves `verify` | 1.4 s of 2.0 |
 
-On quiet cores, `import` and `reconcile` take [0.28 and 0.33](../docs/figures.md) of their old times. `notices` was only timed on 8 cores of a busy machine: 2.4, 2.7 and 2.2 s, in turn with 5.7, 5.5 and 5.5. That is 0.44, and missed the aim, until [a second pass](#notices-again).
+On quiet cores, `import` and `reconcile` take [0.28 and 0.33](figures.md#imports-in-0160) of their old times. `notices` was only timed on 8 cores of a busy machine: 2.4, 2.7 and 2.2 s, in turn with 5.7, 5.5 and 5.5. That is 0.44, and missed the aim, until [a second pass](#notices-again).
 
 Manifests, reports, plans and notices are the same bytes as before: on LACNIC's files of 2021 under three sets of flags, on a copy of its dump with 1,850 objects changed or deleted, and on 23 ways of saving a small dump.
 
@@ -44,5 +44,13 @@ Each row adds to the one above. They ran in turn on 8 cores at high priority, on
 | A tile's reader is reused, and not a megabyte allocated for each (2f0c647f) | 3.3, 3.4, 3.9 | 7.6, 7.6, 8.1 |
 | Letters are made and saved side by side (8df39e2b) | 3.4, 3.0, 3.3 | 7.7, 7.8, 8.0 |
 
-On quiet cores it now takes [0.26](../docs/figures.md#notices) of 0.14.0's time, which also wrote drafts. The goal of 0.15 is missed: 7 processor seconds on 8 cores are already 0.14.
+On quiet cores it now takes [0.26](figures.md#notices-in-0170) of 0.14.0's time, which also wrote drafts. The goal of 0.15 is missed: 7 processor seconds on 8 cores are already 0.14.
 The whole state is still loaded and hashed, and a block is decompressed for each of its eight tiles.
+
+## Founding and a follower, timed again
+
+These are single runs on a million records from `populate`, on 8 cores of a busy machine. `init` took 4.4 s to its draft, with 6.8 s of processor time.
+A follower's first start took 5.8 s: 1.8 to download over loopback, and then 4.0 to check.
+
+Both were left. Founding happens once, and more cores could save it about 3 s for each million records. Overlapping would save a follower at most the shorter of its two steps, here a third.
+A follower of a long history was not timed again.

@@ -63,6 +63,19 @@ The guess was that size would decide. The program has 24 MB, and 6.0 MB in gzip,
 the program waited behind forty small modules for one of six connections. One line of HTML starts it first, and the rest then loads beside it.
 A reload still asks after each file. Names with digests would mend that, and HTTP/2 at a proxy should.
 
+**Those figures were too low.** The benchmark added the replica's slow address to the trust file, but the client went on using the quick one in the record. With every node behind the line, a first lookup takes three more round trips: to connect, for the answer, and for its checkpoint.
+
+A list of the requests at 300 ms showed one thing to gain. Five connections bring five files a round trip, and the worker's scripts came last of 55, 0.6 s after the program. A lookup now waits for no other screen's files, and those are asked for last, so all that it needs arrives before the program does. A lower priority for all the modules, by itself, gained only 0.2 s.
+
+| In turn, under a load of 70 to 90 on 32 cores | 30 ms | 150 ms | 300 ms |
+|---|---|---|---|
+| Before | 4.62, 4.42, 4.61 | 5.45, 5.27, 5.17 | 6.89, 6.33, 6.40 |
+| After | 4.85, 4.47, 4.55 | 5.44, 5.15, 5.28 | 6.30, 6.01, 6.28 |
+
+So it gains 0.1 to 0.6 s on the longest line, and nothing on the others. **The 5 s are missed at 150 and 300 ms.** At 300, six round trips and the bytes alone take 5.1 s.
+
+Two round trips could still go. The script could connect to the replicas while the program loads, but would have to read the trust file itself. The checkpoint could be asked for beside the answer, but in a busy registry would seldom be the one that the answer names.
+
 What else would make it smaller, none of which was taken:
 
 | Option | Gain | Why not |

@@ -74,7 +74,7 @@ Ten words of the EFF's long list carry 129 bits. BIP 39 would take twelve. A tes
 
 ## The stop
 
-[Replacing a witness](../docs/figures.md#replacing-a-witness) stops writes for 1.1 s with real `attend`s, against a target of 10 s. Files that a script signs in place take 0.9 s, so the mailbox costs 0.2 s and saves the carrying. In one run with a frozen mirror, 0.09 s passed from the record's posting to its third signature. These runs had no delay on their links.
+[Replacing a witness](figures.md#replacing-a-witness-in-0170) stops writes for 1.1 s with real `attend`s, against a target of 10 s. Files that a script signs in place take 0.9 s, so the mailbox costs 0.2 s and saves the carrying. In one run with a frozen mirror, 0.09 s passed from the record's posting to its third signature. These runs had no delay on their links.
 
 ## What the first run showed
 

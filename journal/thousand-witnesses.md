@@ -30,16 +30,29 @@ A follower went from 40, 41 and 73 ms to 22, 27 and 23.
 
 ## The result
 
-[The figures](../docs/figures.md#a-thousand-witnesses) have the runs. Beside a second, idle cluster the p99 fell from 2.2 to 2.3 s to 1.5 to 2.0. Alone on the machine, in two runs while the host withheld a ninth of its time, it was 0.94 and 1.20 s.
+[The figures](figures.md#a-thousand-witnesses-in-0170) have the runs. Beside a second, idle cluster the p99 fell from 2.2 to 2.3 s to 1.5 to 2.0. Alone on the machine, in two runs while the host withheld a ninth of its time, it was 0.94 and 1.20 s.
 So the 2 s are met on 32 cores, with little to spare, and 1.2 s only at best. With all 1,000 on 8 cores they are not met.
 
-## What stands in the way
+## What stood in the way
 
 Our wrong guess was that 200 witnesses would show what 1,000 cost. There the leader had halved its time, but here the replicas still use 6 to 10 cores, only a seventh less than before, though for more rounds.
 In a profile at this size the leader has 5.8 cores and each follower one. A third of the leader's is the collector, and half of that is scanning stacks: it has two goroutines for each witness, and two for each connection.
 Its heap is too large for the last change above to help. Checks are a seventh. The profile was taken with 32 threads, on a host that withheld time, so some of it is spinning.
 
-The next thing to try is to pace the collector by the stacks' size. After that, a transport that holds no goroutine for an idle connection.
+## Pacing the collector by the stacks
+
+With `gctrace`, the leader had 80 to 106 MB in use and 9 to 14 MB of stacks, and collected several times a second. Each collection stops the program twice, and on a busy machine a stop waits for threads that have no processor.
+Now each byte of stack earns 48 of headroom, up to the 512 MiB that a large state gets anyway. The limit on memory still overrides it.
+
+The five replicas were restarted on each build in turn, among the same 1,000 witnesses, of which 225 were killed and 150 frozen. Each run sent 2,000 updates a second for 10 s, under a load average of 100 to 180.
+
+| | p50, ms | p99, ms | Collections | The replicas' processor seconds | The leader's peak, MiB |
+|---|---|---|---|---|---|
+| 0.17.0 | 397, 672, 705 | 897, 913, 1,163 | 216, 182, 185 | 79, 73, 63 | 309, 463, 508 |
+| Paced by stacks | 276, 309, 270 | 492, 467, 428 | 13, 14, 15 | 57, 51, 51 | 657, 640, 652 |
+
+It costs up to 350 MiB. In the leader's profile, signatures are now 29% and system calls 16%, and nothing else is over 10%. A follower spends over half of its 0.4 cores on the note's signatures.
+So a transport that holds no goroutine for an idle connection was not built.
 
 ## What it cost elsewhere
 

@@ -43,7 +43,7 @@ Three things cannot be proven from it, and the watch names each where it could m
 
 ## Measured
 
-[Figures](../docs/figures.md#watching) has the history and the table. Five holders' outputs were the same, byte for byte, as from the whole log. Beyond 1.6 MB, an event took 1.0 to 1.3 kB. At 600 million changes a proof has seven more hashes, so expect 0.2 kB more. That size was not run, and nor were many members at once.
+[Figures](figures.md#watching-in-0160) has the history and the table. Five holders' outputs were the same, byte for byte, as from the whole log. Beyond 1.6 MB, an event took 1.0 to 1.3 kB. At 600 million changes a proof has seven more hashes, so expect 0.2 kB more. That size, and many members at once, [came later](many-members-at-once.md).
 
 | Change, by itself | Before | After |
 |---|---|---|

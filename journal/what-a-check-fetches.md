@@ -38,6 +38,28 @@ On 4ac297fe, with `trustee attend`, the twenty years took 335 s. Its trustees pu
 So the aim of 1.1 is about met, and not in every cell. The longer history also has 11% more records, and a base of 15 MB for 12. No pair with equal states was run.
 At full size the slowest link does not reach the bound in six years' wait, and does in twenty's. It needs 150 to 176 days and would fetch 180, so by arithmetic that is 1.0 to 1.2 times.
 
+## Only the age differs
+
+`generate --attack board --records 40000` gives 39,959 records, 239 holders and 3,855 holdings, both in six years of 6 million changes and in twenty of 20 million. These are all the runs, with `--sittings 2`, under a load of 100 to 200. Each cell has the trustees at 100, 50 and 15 Mbit/s.
+
+| Years | Seconds | MB pulled | Peak MiB | Peak MB on disk |
+|---|---|---|---|---|
+| 6 | 123 | 94, 98, 105 | 561, 658, 532 | 117, 113, 112 |
+| 20 | 142 | 90, 88, 98 | 487, 467, 477 | 118, 117, 117 |
+| 6 | 107 | 97, 98, 105 | 502, 504, 482 | 132, 131, 110 |
+| 20 | 110 | 89, 87, 90 | 471, 485, 444 | 114, 114, 114 |
+| 6 | 108 | 94, 93, 94 | 536, 518, 479 | 133, 131, 113 |
+
+A trustee's worst run of twenty years, against its best of six, is at most 1.04 times in bytes, 1.00 in memory and 1.06 on disk. The six years' stretch happens to touch one more chunk, of 5 MB. Without that it would be about 1.09 in bytes, and 1.11 on disk.
+
+**One thing does grow, and it is the state.** Counted by kind of key, the two states differ only in the tombstones of removed contacts: 8,986, then 29,895, at 86 bytes each. The base goes from 4.8 to 5.8 MB. The rules keep those for ever, and the root covers them, so a check cannot leave them out. By arithmetic, twenty years of the full size add a sixth to the state, and 2% to a trustee's bytes.
+
+## The order, on the slowest link
+
+With `trustee attend` that link fetched the entries newest first, and no piece of a base until they were in. After its kill it went on from the chunks that it had. Every start needs the entries after the newest base. At full size those take it 23 minutes, and the ruling came after 19, so it pulls nothing on speculation. Quicker links do, while they would otherwise idle, and stop within four chunks of the ruling.
+
+The 6.2 GB [of one run](where-the-time-goes.md#a-signer-vanishes) were pulled at 50 and 100 Mbit/s, back to a base whose pieces that drill had not kept. A real mirror keeps those of 200 days. So nothing was changed.
+
 ## A liar, and the last chunk
 
 A follower asked one mirror for the last chunk's new tiles. If those were false, it asked each mirror in turn for all of that chunk. Every mirror is now asked for the new tiles first.

@@ -173,6 +173,24 @@ Wrong guesses:
 
 The load made the operator's audit take 208 s, against 94 for all its steps on the quiet machine, so the times do not compare with those above. The bytes do. The quickest trustee pulled 584 MB and not 1,190, since its wait now fetches back only to the sitting before the last. The slowest pulled 610, and not 581.
 
+## The full size, through the mailbox
+
+ea71b545, with `trustee attend`, under a load of 30 to 140, at no special priority. It took **2,840 s, or 47.3 minutes**, against a limit of 2,562. Writes stopped for **22.0 s**. None of 5,470 verdicts was wrong, and no file was carried. All 563,504 updates were saved, the slowest in 1.9 s. A mirror falsified 4,486 replies and died after 862 s, and the slowest trustee's check was killed after 1,286.
+
+| Party | Ready at, s | MB pulled | Peak MiB | Peak MB on disk | CPU s |
+|---|---|---|---|---|---|
+| Operator | 1,304 | 69,900 | 6,872 | 49,985 | 6,272 |
+| 100 Mbit/s | 1,393 | 6,545 | 6,627 | 10,453 | 765 |
+| 50 Mbit/s | 1,436 | 6,479 | 6,776 | 10,752 | 719 |
+| 15 Mbit/s | 2,802 | 5,102 | 6,075 | 8,606 | 489 |
+| The sitting, at 15 Mbit/s | 2,674 | 2,964, and 1,839 sent | 5,447 | 7,550 | 611 |
+
+The slowest link was again busy for 97% of the wait, so only fewer bytes would help. From the signatures to the fence took 14.9 s, while writes went on. The draft of the record then took 14.0, the checks 4.5, and the opening 3.4. Why those two steps are slower than by files was not traced: the operator spent 20 s of them awaiting replies, with a mirror dead and twelve witnesses down.
+
+The bench now links the copies by itself, so no script was needed. Nothing enforced a trustee's 20 GB this time. With its files in memory, the run held about 45 GB.
+
+**After the clock,** the trustees took 275 s to publish their base. A member at 15 Mbit/s then listed a bystander's whole past in 14.9 s and 11.0 MB, and the victim's 5,911 changes in 30.3 s and 11.7 MB. The aim allows 10 MB and 2 kB a change. Only 350 entries name the bystander, but it also gets others' changes to numbers that it has sold, and this run did not print their number. A bystander's list in the same log had [9,234 changes](many-members-at-once.md) in 9.4 MB before the recovery. A watch from before the incident took 41 s and 67 MB. On 0.16.0, the first and the last had not finished in 3 minutes.
+
 ## A ruling that reaches the first entry
 
 `--ruling-from-start`, at a hundredth. Each trustee's copy was bounded to 150 MB, a quarter of the log, as its disk would at full size. The third is the one whose check is killed.
@@ -182,7 +200,7 @@ The load made the operator's audit take 208 s, against 94 for all its steps on t
 | 0.16.0, by files | 1.28 | 1.11 | 1.39 | 100, 50, 15 |
 | 065199f4, attending | 1.07 | 1.05 | 1.36 | 100, 100, 50 |
 
-So the log comes once, **unless the check is killed.** The restart began at entry 0, and the copy keeps only the newest entries, so it pulled all the old ones again. In the first row the load made 459 updates fail. A run at a tenth was stopped unfinished, for want of time.
+So the log comes once, **unless the check is killed.** The restart began at entry 0, and the copy keeps only the newest entries, so it pulled all the old ones again. In the first row the load made 459 updates fail. A run at a tenth was stopped unfinished, for want of time. [Stopovers](stopovers.md) have since cured the kill.
 
 ## A signer vanishes
 

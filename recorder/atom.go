@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"meridian.example/cadastre/entry"
 )
 
 // An atomPage is one page of a holder's Atom feed. It speaks for the entries from Next on, and below Before.
@@ -17,13 +20,16 @@ type atomPage struct {
 	Holder       int
 	Seen         int64
 	Next, Before uint64
-	Last         bool            // it was read after the last change
-	Undone       map[uint64]bool // by each listed entry
+	Last         bool                // it was read after the last change
+	Undone       map[uint64]bool     // by each listed entry
+	Marks        map[uint64][]string // the values of the field "mark" that it shows
 }
 
 func (p *atomPage) String() string {
 	return fmt.Sprintf("holder %d's feed at %s, %s, from %d and before %d", p.Holder, p.Follower, clock(p.Seen), p.Next, p.Before)
 }
+
+var markValue = regexp.MustCompile(`\bm\d+\b`)
 
 // readAtom records at most so many pages of a feed, the newest first.
 func (l *load) readAtom(n *node, holder, pages int, last bool) error {
@@ -46,7 +52,7 @@ func (l *load) readAtom(n *node, holder, pages int, last bool) error {
 			l.found("Feeds", "atom-malformed", "%s, holder %d: %v", n.name, holder, err)
 			return nil
 		}
-		p := &atomPage{Follower: n.name, Holder: holder, Seen: now(), Before: before, Last: last, Undone: map[uint64]bool{}}
+		p := &atomPage{Follower: n.name, Holder: holder, Seen: now(), Before: before, Last: last, Undone: map[uint64]bool{}, Marks: map[uint64][]string{}}
 		for _, link := range feed.Links {
 			if _, next, ok := strings.Cut(link.Href, "?before="); ok && link.Rel == "next" {
 				p.Next, _ = strconv.ParseUint(next, 10, 64)
@@ -56,6 +62,7 @@ func (l *load) readAtom(n *node, holder, pages int, last bool) error {
 			var index uint64
 			if _, err := fmt.Sscanf(e.Content, "<p>Entry %d:", &index); err == nil && !strings.HasPrefix(e.Title, "ALARM") {
 				p.Undone[index] = strings.HasPrefix(e.Title, "UNDONE")
+				p.Marks[index] = markValue.FindAllString(e.Content, -1)
 			}
 		}
 		add(l.record, &l.Atoms, p)
@@ -82,6 +89,18 @@ func (l *load) lastAtoms() {
 	})
 }
 
+// markOf is the value that an entry gives the field "mark", or "".
+func (c *checker) markOf(index uint64) string {
+	change, _ := entry.ParseChange(c.entry(index))
+	switch op := change.Op.(type) {
+	case *entry.RecordOp:
+		return op.Fields.Map()["mark"]
+	case *entry.SetFields:
+		return op.Fields.Map()["mark"]
+	}
+	return ""
+}
+
 // checkAtom demands that a page lists just its holder's changes, and a forgery only as undone.
 // The last pages must reach the last checkpoint, and mark all that was set aside.
 func (c *checker) checkAtom(p *atomPage) {
@@ -97,6 +116,8 @@ func (c *checker) checkAtom(p *atomPage) {
 			c.violate("Feeds", "atom-invents", "%s: entry %d", p, index)
 		case c.forgeries[index] && !undone:
 			c.violate("Feeds F1", "atom-lists-a-forgery", "%s: entry %d", p, index)
+		case !undone && c.markOf(index) != "" && !slices.Contains(p.Marks[index], c.markOf(index)):
+			c.violate("Feeds", "atom-lacks-the-value", "%s: entry %d sets %s, and shows %v", p, index, c.markOf(index), p.Marks[index])
 		case undone != aside && (undone || p.Last):
 			c.violate("Feeds", "atom-marks-wrongly", "%s: entry %d, undone %v", p, index, undone)
 		}

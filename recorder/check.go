@@ -36,6 +36,7 @@ type checker struct {
 	index     map[int]uint64 // where each sent change is in the final log
 	models    map[uint64]*model
 	forgeries map[uint64]bool
+	others    map[uint64]bool // the entries of an attached registry's own members
 	// These list the entries that name each cell, and each holder.
 	ofCell   [cells][]uint64
 	ofHolder [holders + 1][]uint64
@@ -63,10 +64,11 @@ func (c *checker) violate(promises, kind, format string, args ...any) {
 func check(r *record) *checker {
 	chain, err := trust.Parse([]byte(r.Chain))
 	must(err)
-	c := &checker{record: r, chain: chain, tree: newTree(r.Log), violations: map[string][]string{}}
+	c := &checker{record: r, chain: chain, tree: newTree(r.Before, r.Log), violations: map[string][]string{}}
 	for _, f := range r.Findings {
 		c.violate(f.Promise, f.Kind, "%s", f.Text)
 	}
+	c.countRestarts()
 	c.checkNotes()
 	c.checkLog()
 	c.checkSubmits()
@@ -79,9 +81,14 @@ func check(r *record) *checker {
 	c.checkSets()
 	c.checkWatch()
 	each(c.Atoms, c.checkAtom)
+	each(c.Excerpts, c.checkExcerpt)
+	each(c.Handshakes, c.checkHandshake)
+	each(c.Sittings, c.checkSitting)
+	each(c.BaseChecks, c.checkBaseCheck)
+	each(c.Meetings, c.checkMeeting)
 	c.checkStaff()
 	c.checkErrands()
-	each(c.Windows, c.checkWindow)
+	each(slices.Concat(c.Windows, c.windowsOfTimeline()), c.checkWindow)
 	return c
 }
 
@@ -136,13 +143,13 @@ func (c *checker) firstShown(index uint64) int64 {
 
 func (c *checker) checkLog() {
 	c.index, c.models = map[int]uint64{}, map[uint64]*model{}
-	c.forgeries = map[uint64]bool{}
+	c.forgeries, c.others = map[uint64]bool{}, map[uint64]bool{}
 	byBytes := map[string]*sent{}
 	for _, s := range c.Sent {
 		byBytes[string(s.Entry)] = s
 	}
 	for i, e := range c.Log {
-		index := uint64(i)
+		index := c.Before.Size + uint64(i)
 		if entry.TypeOf(e) == entry.TypeSeal || entry.TypeOf(e) == entry.TypeEpochPart {
 			continue
 		}
@@ -166,6 +173,10 @@ func (c *checker) checkLog() {
 				}
 			}
 			c.forgeries[index] = true
+			continue
+		}
+		if s == nil && c.Attached != nil && (index < c.Attached.Size || err == nil && !c.namesOurs(change)) {
+			c.others[index] = true
 			continue
 		}
 		if err != nil || s == nil {
@@ -227,7 +238,7 @@ func (c *checker) recoveredHead(epoch uint64) (size uint64) {
 // onLog demands that a call's checkpoint is one of the final log.
 func (c *checker) onLog(call *Call, what fmt.Stringer) bool {
 	root := c.tree.root(call.At.Size)
-	if call.At.Size == 0 || call.At.Size > c.tree.size() || c.models[call.At.Epoch] == nil || call.Root != nil && !bytes.Equal(call.Root, root[:]) || len(c.Log[call.At.Size-1]) != 33 {
+	if call.At.Size <= c.tree.from || call.At.Size > c.tree.size || c.models[call.At.Epoch] == nil || call.Root != nil && !bytes.Equal(call.Root, root[:]) || len(c.entry(call.At.Size-1)) != 33 {
 		c.violate("B16 M2", "two-states", "%s: checkpoint %s is not on the final log", what, call.At)
 		return false
 	}
@@ -244,7 +255,8 @@ func (c *checker) onLog(call *Call, what fmt.Stringer) bool {
 }
 
 func (c *checker) wasFrozen(call *Call) bool {
-	return slices.ContainsFunc(c.Frozen[call.Replica], func(t [2]int64) bool { return t[0] < call.End && t[1] > call.Start })
+	return c.Attached.struck(call.Replica, call.Start, call.End) ||
+		slices.ContainsFunc(c.Frozen[call.Replica], func(t [2]int64) bool { return t[0] < call.End && t[1] > call.Start })
 }
 
 func (c *checker) checkSubmits() {
@@ -266,7 +278,7 @@ func (c *checker) checkSubmits() {
 			return
 		}
 		sent := c.Sent[w.Change].Entry
-		if w.Index >= uint64(len(c.Log)) || !bytes.Equal(c.Log[w.Index], sent) {
+		if w.Index >= c.tree.size || w.Index < c.tree.from || !bytes.Equal(c.entry(w.Index), sent) {
 			c.violate("B14 C2 C4", "saved-but-lost", "%s: it is not entry %d of the final log", w, w.Index)
 		} else if w.Index != c.index[w.Change] {
 			c.violate("C8", "not-first-index", "%s: %d, not %d", w, w.Index, c.index[w.Change])
@@ -303,6 +315,19 @@ func (c *checker) checkSubmits() {
 	}
 }
 
+// modelFor returns the model of the last epoch that could take a change, or nil if that may have ended by a time.
+func (c *checker) modelFor(change *entry.Change, by int64) *model {
+	for _, e := range slices.Backward(c.chain.Epochs()) {
+		if next := c.chain.Epoch(e.Number + 1); e.Context == change.Context {
+			if next != nil && by >= c.firstShown(next.Record.Head.Size-1) {
+				return nil
+			}
+			return c.models[e.Number]
+		}
+	}
+	return nil
+}
+
 // checkRefusal demands that the final log explains a refusal that blames the change.
 func (c *checker) checkRefusal(w *submit) {
 	s := c.Sent[w.Change]
@@ -317,7 +342,8 @@ func (c *checker) checkRefusal(w *submit) {
 		}
 		return
 	}
-	if !named || c.robbedAt(w.Start, w.End) || s.Kind == "bad" || change.Context != c.chain.Current().Context {
+	m := c.modelFor(change, w.End)
+	if !named || c.robbedAt(w.Start, w.End) || s.Kind == "bad" || m == nil {
 		return
 	}
 	// A rival is an entry from the stamp on that was shown within a second of the refusal.
@@ -326,13 +352,13 @@ func (c *checker) checkRefusal(w *submit) {
 		for _, index := range list[from:] {
 			if c.firstShown(index) > w.End+3*second {
 				break
-			} else if counts(entry.CodeOf(c.Log[index])) {
+			} else if counts(entry.CodeOf(c.entry(index))) {
 				return true
 			}
 		}
 		return false
 	}
-	m, first := c.models[c.At.Epoch], change.Op.Parties()[0]
+	first := change.Op.Parties()[0]
 	for cell, last := cellsOf(r); cell <= last; cell++ {
 		if m.at(cell, change.Stamp.Seen).holder != c.holder(first) || rival(c.ofCell[cell], func(entry.Code) bool { return true }) {
 			return
@@ -379,7 +405,7 @@ func (c *checker) checkRead(r *read) {
 	if r.Failed || !c.onLog(&r.Call, r) {
 		return
 	}
-	m, seal, saw := c.models[r.At.Epoch], c.Log[r.At.Size-1], r.Saw
+	m, seal, saw := c.models[r.At.Epoch], c.entry(r.At.Size-1), r.Saw
 	if r.Dated != 0 {
 		if newer := c.firstShown(r.At.Size); r.Dated*second > r.End+second || newer < r.Dated*second {
 			c.violate("C14", "wrong-date", "%s is dated %s, and a newer one was shown at %s", r, clock(r.Dated*second), clock(newer))
@@ -391,20 +417,18 @@ func (c *checker) checkRead(r *read) {
 	if r.Fenced && r.At.Epoch == c.At.Epoch && !slices.ContainsFunc(c.Findings, func(f finding) bool { return f.Kind == "epoch-not-opened" }) {
 		c.violate("M16", "false-warning", "%s", r)
 	}
-	if c.forged(r.At) && r.Kind != "feed" && r.Kind != "filter" {
-		if strings.HasPrefix(r.Replica, "follower") {
-			c.violate("F1", "follower-serves-a-forgery", "%s", r)
-		}
-		if r.Kind != "history" && r.Kind != "entry" {
-			return
-		}
+	if c.forged(r.At) && r.Kind != "feed" && r.Kind != "filter" && strings.HasPrefix(r.Replica, "follower") {
+		c.violate("F1", "follower-serves-a-forgery", "%s", r)
+	}
+	if c.showsForgery(r) {
+		return
 	}
 	switch r.Kind {
 	case "history":
 		c.checkHistory(r, m)
 		return
 	case "entry":
-		if r.Index >= r.At.Size || leafHash(c.Log[r.Index]) != r.Hash || !includes(c.tree.root(r.At.Size), r.At.Size, r.Index, c.Log[r.Index], r.Proof) {
+		if r.Index >= r.At.Size || leafHash(c.entry(r.Index)) != r.Hash || !includes(c.tree.root(r.At.Size), r.At.Size, r.Index, c.entry(r.Index), r.Proof) {
 			c.violate("C4 C30", "wrong-entry", "%s: entry %d", r, r.Index)
 		}
 		return
@@ -497,14 +521,14 @@ func (c *checker) checkHistory(r *read, m *model) {
 	var got []uint64
 	for _, it := range slices.Backward(r.Items) {
 		got = append(got, it.Index)
-		if it.Index >= r.At.Size || it.Leaf != leafHash(c.Log[it.Index]) {
+		if it.Index >= r.At.Size || it.Index < c.tree.from || it.Leaf != leafHash(c.entry(it.Index)) {
 			c.violate("M35", "invented-history", "%s: entry %d", r, it.Index)
 			return
 		}
 		want := "unaudited"
 		if skipped := m.skipped[it.Index]; skipped != nil {
 			want = "set-aside"
-			change, _ := entry.ParseChange(c.Log[it.Index])
+			change, _ := entry.ParseChange(c.entry(it.Index))
 			if whole, ok := entry.Addresses(change.Op); ok {
 				if first, last := cellsOf(whole); len(skipped) <= last-first {
 					want = "partly-set-aside"
@@ -576,7 +600,7 @@ func inOrder(byStart []*Call, visit func(*Call, checkpoint.Number)) {
 func (c *checker) checkFinal() {
 	root := c.tree.root(c.At.Size)
 	for _, k := range c.Kept {
-		if k.Size <= c.At.Size && c.tree.root(k.Size) != k.Root {
+		if k.Size >= c.tree.from && k.Size <= c.At.Size && c.tree.root(k.Size) != k.Root {
 			c.violate("C5", "witness-on-another-branch", "%s keeps a tree of size %d that is not on the final log", k.Witness, k.Size)
 		}
 	}
@@ -673,7 +697,7 @@ func (c *checker) checkWindow(f window) {
 		if f.Allows == current && within(&r.Call) && !r.Failed && r.Raw && r.Kind != "document" && r.Kind != "feed" && r.Kind != "filter" && c.firstShown(r.At.Size) < r.Start-mostLag {
 			c.violate("C24 F5", "stale-answer", "%s: %s: a newer one was shown at %s", f.Name, r, clock(c.firstShown(r.At.Size)))
 		}
-		if within(&r.Call) && r.Failed && !r.Raw {
+		if within(&r.Call) && r.Failed && !r.Raw && !f.NoReads {
 			c.violate("B19 C12 M4", map[bool]string{false: "read-failed", true: "balanced-read-failed"}[r.Session == "balanced"], "%s: %s: %s", f.Name, r, r.Why)
 		}
 		if f.Allows == fenced && within(&r.Call) && r.Start > f.Start+noticeTime && !r.Failed && !r.Fenced && r.Kind != "entry" && r.Kind != "document" && r.Kind != "feed" && r.Kind != "filter" {
@@ -769,6 +793,7 @@ func (c *checker) report(only []string) (violations int) {
 	}
 	fmt.Println("tools, by exit status:", jobs)
 	fmt.Printf("%d standings of cosigners, %d holds, %d commands on an AS set, %d events of a watch, %d pages of Atom feeds\n", len(c.Stands), len(c.Holds), len(c.SetCalls), len(c.Events), len(c.Atoms))
+	fmt.Printf("%d first watches, %d excerpts, %d handshakes, %d sittings, %d checks from a base, %d meetings\n", len(c.FirstWatches), len(c.Excerpts), len(c.Handshakes), len(c.Sittings), len(c.BaseChecks), len(c.Meetings))
 	fmt.Printf("faults: %v\nsubmissions: %v\n%d reads, answered: %v\nlogged: %v\n%d quarantined; %d checkpoints up to %s; %d saved answers given to verify\n",
 		c.Faults, outcomes, len(c.Reads), reads, kinds, len(c.models[c.At.Epoch].skipped), len(c.cosigned), c.At, c.Verified)
 	for _, kind := range slices.Sorted(maps.Keys(c.violations)) {

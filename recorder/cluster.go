@@ -33,6 +33,8 @@ type node struct {
 	flags                   []string     // a follower's own
 	disk                    atomic.Int64 // counts the times that its disk was lost, or that it lied
 	starts                  atomic.Int64
+	elsewhere               bool         // the recorder did not start it
+	heard                   atomic.Int64 // when it last presented a head
 
 	mu      sync.Mutex
 	cmd     *exec.Cmd
@@ -68,6 +70,8 @@ type cluster struct {
 	links                        map[[2]*node]*link
 	power                        bool
 	mounts                       sync.RWMutex // read-locked while a tool reads a disk
+	attached                     *attachment  // nil if the recorder founded it
+	urls                         []string     // of all the replicas of an attached registry
 	undo                         []func()     // what ends the mishaps
 
 	mu    sync.Mutex
@@ -92,6 +96,9 @@ func (c *cluster) servers() []*node   { return slices.Concat(c.replicas, c.follo
 func (c *cluster) cosigners() []*node { return slices.Concat(c.witnesses, c.mirrors) }
 func (c *cluster) liars() int         { return 2*c.quorum - len(c.witnesses) - 1 }
 func (c *cluster) spare() int         { return len(c.witnesses) - c.quorum }
+
+// reader is the key that asks for documents.
+func (c *cluster) reader() *sig.PrivateKey { return c.trustees[len(c.trustees)-1] }
 
 func (c *cluster) address() string {
 	c.port++
@@ -140,12 +147,11 @@ func found(dir string, witnesses int, o options) *cluster {
 		c.program = filepath.Join(o.from, "cadastre")
 	}
 	c.host = fmt.Sprintf("127.%d.%d.%d", 2+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250))
-	for _, d := range []string{"keys", "logs", "data", "backups"} {
+	for _, d := range []string{"keys", "logs", "data", "backups", "settings"} {
 		must(os.MkdirAll(c.path(d), 0o755))
 	}
 	if o.tls {
-		sh("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=trial", "-addext", "subjectAltName=IP:"+c.host, "-keyout", c.path("tls.key"), "-out", c.path("tls.pem"))
-		os.Setenv("SSL_CERT_FILE", c.path("tls.pem"))
+		c.makeCertificates()
 	}
 	c.operator = c.newKey("operator")
 	for i := range spareKeys {
@@ -278,7 +284,11 @@ func (c *cluster) spawn(n *node, program ...string) {
 	file, err := os.OpenFile(c.path("logs", n.name), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	must(err)
 	fmt.Fprintf(file, "START %s %v\n", clock(now()), program)
-	cmd := exec.Command(program[0], append(program[1:], c.arguments(n)...)...)
+	flags := c.arguments(n)
+	if program[0] == "cadastre" && rand.IntN(2) == 0 {
+		flags = c.inConfigFile(n, flags)
+	}
+	cmd := exec.Command(program[0], append(program[1:], flags...)...)
 	cmd.Stderr = struct{ *os.File }{file}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL} // or a frozen node could bring a SIGHUP on all
 	must(startChild(cmd))

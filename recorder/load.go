@@ -61,10 +61,10 @@ type stored struct {
 }
 
 func newLoad(c *cluster, o options) *load {
-	l := &load{record: &record{Faults: map[string]int{}}, options: o, c: c}
+	l := &load{record: &record{Faults: map[string]int{}, Attached: c.attached}, options: o, c: c}
 	must(os.MkdirAll(c.path("answers"), 0o755))
 	for i := range librarySessions + rawSessions {
-		s := &session{name: fmt.Sprint("s", i), raw: i >= librarySessions}
+		s := &session{name: fmt.Sprint("s", i), raw: i >= librarySessions, only: c.urls}
 		if s.dir = c.path("memory", s.name); !s.raw {
 			s.restart(c.trust)
 		}
@@ -82,6 +82,9 @@ func newLoad(c *cluster, o options) *load {
 		s := &session{name: "balanced", dir: c.path("memory", "balanced"), only: []string{c.balance()}}
 		s.restart(c.trust)
 		l.readers = append(l.readers, s)
+	}
+	if l.Attached != nil {
+		l.findStart()
 	}
 	l.setUp()
 	l.setUpSets()
@@ -107,8 +110,12 @@ func (l *load) key(c *client.Client, holder int) *sig.PrivateKey {
 	if holder != pool {
 		return l.keys[holder].Load()
 	}
-	contacts := c.Chain().Registrars().Contacts
-	return l.c.registrars[slices.IndexFunc(l.c.registrars, func(k *sig.PrivateKey) bool { return k.Public() == contacts[0].Key })]
+	for _, contact := range c.Chain().Registrars().Contacts {
+		if i := slices.IndexFunc(l.c.registrars, func(k *sig.PrivateKey) bool { return k.Public() == contact.Key }); i >= 0 {
+			return l.c.registrars[i]
+		}
+	}
+	return l.c.registrars[0] // An attached registry will refuse it.
 }
 
 func (l *load) register(kind string, draft *client.Change) *change {
@@ -210,7 +217,7 @@ func (l *load) setUp() {
 		key := sig.GenerateKey()
 		l.keys[h].Store(key)
 		enrol := l.sign("set-up", c, c.Head(), &entry.Enrol{
-			Fields:     entry.NewFields(map[string]string{entry.FieldHandle: fmt.Sprint("H", h)}),
+			Fields:     entry.NewFields(map[string]string{entry.FieldHandle: fmt.Sprint(handles, h)}),
 			Setup:      entry.Setup{Contacts: []entry.Contact{{Key: key.Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
 			LastResort: true,
 		}, []int{h, pool})
@@ -251,6 +258,10 @@ func (l *load) run(ctx context.Context) {
 	all.Go(func() { timeSelf(ctx) })
 	all.Go(func() { l.watchCosigners(ctx) })
 	all.Go(func() { l.keepWatching(ctx) })
+	all.Go(func() { l.keepAskingForExcerpts(ctx) })
+	if l.Attached == nil {
+		all.Go(func() { l.keepStartingWatches(ctx) })
+	}
 	for _, n := range l.c.followers {
 		all.Go(func() { l.keepReadingAtoms(ctx, n) })
 	}
@@ -290,7 +301,7 @@ func (l *load) bulk(count int) { l.bulkIn(count, rand.IntN(4)) }
 
 // bulkIn edits one quarter of the cells.
 func (l *load) bulkIn(count, part int) {
-	l.sendMany(l.anySession(), pick(l.c.replicas), l.edits(count, part), false)
+	l.sendMany(l.anySession(), anyOf(l.c.replicas), l.edits(count, part), false)
 }
 
 func (l *load) edits(count, part int) []*change {
@@ -349,7 +360,7 @@ func (l *load) anyRead() {
 		r.Kind, r.Query = "holdings", "holdings:"+l.Holders[r.Of].String()+" limit=1000"
 	case p < 74:
 		r.Of = 1 + rand.IntN(busyHolders)
-		r.Kind, r.Query = "holder", fmt.Sprint("holder:H", r.Of)
+		r.Kind, r.Query = "holder", fmt.Sprint("holder:", handles, r.Of)
 	case p < 80:
 		r = cellRead("rdap", cell)
 	case p < 86:
@@ -359,10 +370,10 @@ func (l *load) anyRead() {
 			r = cellRead("", cell)
 		}
 		if r.Kind, r.Before = "history", history.Newest; rand.IntN(2) == 0 {
-			r.Before = 1 + rand.Uint64N(l.size.Load())
+			r.Before = 1 + l.anyIndex()
 		}
 	case p < 92:
-		r.Kind, r.Index, s = "entry", rand.Uint64N(l.size.Load()), l.anyRaw()
+		r.Kind, r.Index, s = "entry", l.anyIndex(), l.anyRaw()
 	default:
 		l.mu.Lock()
 		d := l.documents[len(l.documents)-1-skewed(len(l.documents))]
@@ -373,6 +384,8 @@ func (l *load) anyRead() {
 	}
 	l.ask(s, r)
 }
+
+func (l *load) anyIndex() uint64 { return l.Before.Size + rand.Uint64N(l.size.Load()-l.Before.Size) }
 
 func (l *load) anyReader() *session {
 	if len(l.readers) > 0 && rand.IntN(8) == 0 {
@@ -389,7 +402,7 @@ func (l *load) historyRead() *read {
 		r.Query = "holder:" + l.Holders[r.Of].String()
 	}
 	if r.Before = history.Newest; rand.IntN(2) == 0 {
-		r.Before = 1 + rand.Uint64N(l.size.Load())
+		r.Before = 1 + l.anyIndex()
 	}
 	return r
 }
@@ -409,7 +422,7 @@ func (l *load) update() {
 	if s.raw {
 		author = l.anyLibrary()
 	}
-	c, at := author.client.Load(), pick(l.c.replicas)
+	c, at := author.client.Load(), anyOf(l.c.replicas)
 	head := c.Head()
 	cell := marketCells + rand.IntN(bulkFrom-marketCells)
 	if rand.IntN(3) == 0 {
@@ -493,7 +506,7 @@ func (l *load) trade(s *session) {
 
 // race sends two changes to different replicas at once.
 func (l *load) race(a, b *change) {
-	order := shuffled(l.c.replicas)
+	order := shuffled(inUse(l.c.replicas))
 	var both sync.WaitGroup
 	both.Go(func() { l.send(l.anyRaw(), order[0], a, false) })
 	both.Go(func() { l.send(l.anySession(), order[len(order)-1], b, a == b) })
@@ -522,7 +535,7 @@ func (l *load) member(ctx context.Context, h int) {
 		return nil
 	}
 	for ; ctx.Err() == nil; waitAbout(0, 2) {
-		r := &read{Kind: "holder", Query: fmt.Sprint("holder:H", h), Cell: -1, Of: h}
+		r := &read{Kind: "holder", Query: fmt.Sprint("holder:", handles, h), Cell: -1, Of: h}
 		if l.still.Load() || l.ask(s, r) == nil {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -22,33 +23,86 @@ const meetingTime = 2 * time.Minute
 // A meeting is the commander and four trustees on a call. No file passes between them.
 // One trustee always says no, so each of the others is needed.
 type meeting struct {
-	e        *epochChange
-	epoch    uint64
+	e *epochChange
+	*minutes
 	trustees []*attendee // the last says no
 	hangUp   context.CancelFunc
 
-	mu    sync.Mutex
-	words []string                   // what the commander has read out
-	yes   map[string]map[string]bool // by statement and trustee
+	mu sync.Mutex // guards the minutes
+}
+
+// minutes are what was said and done at a meeting.
+type minutes struct {
+	Epoch    uint64 // which it closes
+	Opened   bool   // the commander succeeded in time
+	Acts     []act
+	Partings []parting
+}
+
+// An act is the commander's "reads" or "ends", or a trustee's "doubts", "asks which", "asks", "yes" or "has signed".
+type act struct {
+	Time                       int64
+	Who, What, Statement, Text string
+}
+
+// A parting is how a trustee who said yes stood, a minute after the new epoch at the latest.
+type parting struct {
+	Name, Out   string
+	Ended, Late bool
+	Status      int
+	Epoch       uint64 // the newest in its trust file
+}
+
+func (m *meeting) minute(who, what, statement, text string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.Acts = append(m.Acts, act{now(), who, what, statement, text})
+}
+
+// agreed lists those who had said yes to a statement by a time.
+func (m *minutes) agreed(statement string, by int64) (names []string) {
+	for _, a := range m.Acts {
+		if a.What == "yes" && a.Statement == statement && a.Time <= by && !slices.Contains(names, a.Who) {
+			names = append(names, a.Who)
+		}
+	}
+	return names
+}
+
+// wordsRead lists what the commander has read out, each time that it differed.
+func (m *minutes) wordsRead() (list []string) {
+	for _, a := range m.Acts {
+		if a.What == "reads" {
+			list = append(list, a.Text)
+		}
+	}
+	return slices.Compact(list)
+}
+
+// lookForSignature minutes a trustee's signed file.
+func (m *meeting) lookForSignature(a *attendee, statement string) {
+	if _, err := os.Stat(filepath.Join(a.dir, "signed", statement)); err == nil {
+		m.minute(a.who, "has signed", statement, "")
+	}
 }
 
 type attendee struct {
 	*program
-	dir, trust string
-	late       atomic.Bool // it was told that the incident is over
+	who, dir, trust string
+	late            atomic.Bool // it was told that the incident is over
 }
 
 func (m *meeting) yeses(statement string) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return len(m.yes[statement])
+	return len(m.agreed(statement, now()))
 }
 
 // hears waits for the commander to read these words out.
 func (m *meeting) hears(ctx context.Context, words string) bool {
 	for start := time.Now(); ctx.Err() == nil && time.Since(start) < repairTime; wait(.1) {
 		m.mu.Lock()
-		heard := slices.Contains(m.words, words)
+		heard := slices.Contains(m.wordsRead(), words)
 		if m.mu.Unlock(); heard {
 			return true
 		}
@@ -59,7 +113,7 @@ func (m *meeting) hears(ctx context.Context, words string) bool {
 // attend starts a trustee with the founding's trust file, however old that is.
 func (m *meeting) attend(ctx context.Context, name string, agrees bool) *attendee {
 	l, shown := m.e.l, ""
-	a := &attendee{dir: m.e.dir + "." + name, trust: m.e.dir + "." + name + ".trust"}
+	a := &attendee{who: name, dir: m.e.dir + "." + name, trust: m.e.dir + "." + name + ".trust"}
 	founding, err := os.ReadFile(l.c.trust)
 	must(err)
 	must(os.WriteFile(a.trust, founding, 0o644))
@@ -70,16 +124,27 @@ func (m *meeting) attend(ctx context.Context, name string, agrees bool) *attende
 		if strings.Contains(line, "OVER") && m.yeses("record") >= 3 { // Before that, it speaks of an earlier incident.
 			a.late.Store(true)
 		}
-		if strings.Contains(line, "WRONG") || strings.Contains(line, "ANOTHER RECORD") || strings.HasPrefix(line, "Type the words") {
-			l.found("Signing", "true-draft-doubted", "%s: %s", name, line)
+		if strings.Contains(line, "WRONG") || strings.Contains(line, "ANOTHER RECORD") {
+			m.minute(name, "doubts", "", line)
+		}
+		if strings.HasPrefix(line, "Type the words") {
+			m.minute(name, "asks which", "", line)
+			wait(1)
+			m.mu.Lock()
+			read := append([]string{""}, m.wordsRead()...)
+			m.mu.Unlock()
+			fmt.Fprintln(keyboard, read[len(read)-1])
 		}
 		question, asks := strings.CutSuffix(line, "? Type yes or no:")
 		if !asks {
 			return
 		}
 		statement := strings.TrimPrefix(question, "Sign the ")
-		if !m.hears(ctx, shown) && ctx.Err() == nil {
-			l.found("Signing", "other-words", "%s is asked to sign the %s %q, which the commander never read", name, statement, shown)
+		heard := m.hears(ctx, shown)
+		if ctx.Err() != nil {
+			return
+		}
+		if m.minute(name, "asks", statement, shown); !heard {
 			return
 		}
 		if !agrees {
@@ -87,12 +152,8 @@ func (m *meeting) attend(ctx context.Context, name string, agrees bool) *attende
 			return
 		}
 		waitAbout(0, 1.5)
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if _, err := os.Stat(filepath.Join(a.dir, "signed", statement)); err == nil && !m.yes[statement][name] {
-			l.found("Signing", "signed-unasked", "%s has signed the %s before its yes", name, statement)
-		}
-		m.yes[statement][name] = true
+		m.lookForSignature(a, statement)
+		m.minute(name, "yes", statement, shown)
 		fmt.Fprintln(keyboard, "yes")
 	}, "trustee", "attend", "--trust", a.trust, "--key", l.c.keyFile(name), "--dir", a.dir)
 	return a
@@ -108,9 +169,7 @@ func (m *meeting) command(ctx context.Context) *program {
 	}
 	return m.e.l.leaveRunning(ctx, filepath.Base(m.e.dir)+".commander", func(line string, _ io.Writer) {
 		if _, words, ok := strings.Cut(line, "The words: "); ok {
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			m.words = append(m.words, words)
+			m.minute("commander", "reads", "", words)
 		}
 	}, args...)
 }
@@ -118,15 +177,6 @@ func (m *meeting) command(ctx context.Context) *program {
 // stage counts the moments that have passed: the start, the first and the last yes to the fence, and the first to the record.
 func (m *meeting) stage() int {
 	return 1 + min(1, m.yeses("fence")) + m.yeses("fence")/3 + min(1, m.yeses("record"))
-}
-
-// checkCosigners demands that no witness is fenced, or in the next epoch, before a quorum has said yes to that.
-func (m *meeting) checkCosigners() {
-	n := pick(m.e.l.c.witnesses)
-	s, err := cosignerStatus(n)
-	if err == nil && (s.Epoch == m.epoch && s.Fenced && m.yeses("fence") < 3 || s.Epoch > m.epoch && m.yeses("record") < 3) {
-		m.e.l.found("Signing", "done-without-a-quorum", "%s is in epoch %d, fenced %v", n.name, s.Epoch, s.Fenced)
-	}
 }
 
 // meet takes the change through the mailbox. At each stage a mirror, a trustee and the commander are killed or frozen.
@@ -140,7 +190,7 @@ func (e *epochChange) meet() *meeting {
 			l.resumesWithin(repairTime, "C16", "after a mirror's restart")
 		}
 	}
-	m := &meeting{e: e, epoch: l.refresh(l.first()).Number.Epoch, yes: map[string]map[string]bool{"fence": {}, "record": {}}}
+	m := &meeting{e: e, minutes: &minutes{Epoch: l.refresh(l.first()).Number.Epoch}}
 	ctx, hangUp := context.WithCancel(context.Background())
 	m.hangUp = hangUp
 	for i, trustee := range rand.Perm(len(c.trustees))[:4] {
@@ -150,20 +200,18 @@ func (e *epochChange) meet() *meeting {
 	for ; ; wait(.1) {
 		if commander.hasEnded() && commander.status == 0 {
 			say("  through the mailbox in %.1f s", time.Since(start).Seconds())
+			m.Opened = true
 			break
 		}
 		if time.Since(start) > meetingTime {
-			l.found("Progress", "mailbox-stalls", "%d said yes to the fence, and %d to the record", m.yeses("fence"), m.yeses("record"))
 			hangUp()
 			<-commander.ended
 			break
 		}
-		if commander.hasEnded() { // Only an upkeep that needs every mirror may refuse, and only before its fence.
+		if commander.hasEnded() {
 			say("  the commander ended with %d: %s", commander.status, tail(commander.out, 400))
 			l.count(fmt.Sprint("commander-ends-with-", commander.status))
-			if e.recovery || !strings.Contains(commander.out, "nothing was fenced, since the next record is of version 3") {
-				l.found("Progress", "commander-gives-up", "status %d: %s", commander.status, commander.out)
-			}
+			m.minute("commander", "ends", "", commander.out)
 			c.heal()
 			wait(1)
 			commander = m.command(ctx)
@@ -179,34 +227,88 @@ func (e *epochChange) meet() *meeting {
 			commander.strike(pick(ways))
 			struck = stage
 		}
-		m.checkCosigners()
 	}
 	c.heal()
 	return m
 }
 
-// adjourn demands that those who signed exit well with the new epoch in their trust files, and that the other signed nothing.
+// adjourn waits for those who signed to exit, and files the minutes.
 func (m *meeting) adjourn() {
-	defer m.hangUp()
 	l, start := m.e.l, time.Now()
 	for _, a := range m.trustees[:3] {
 		for !a.hasEnded() && !a.late.Load() && time.Since(start) < repairTime {
 			wait(.1)
 		}
+		p := parting{Name: a.who, Ended: a.hasEnded(), Late: a.late.Load()}
+		if p.Ended {
+			p.Status, p.Out = a.status, a.out
+		}
 		text, _ := os.ReadFile(a.trust)
-		chain, err := trust.Parse(text)
+		if chain, err := trust.Parse(text); err == nil {
+			p.Epoch = chain.Current().Number
+		}
+		m.Partings = append(m.Partings, p)
+	}
+	m.hangUp()
+	for _, a := range m.trustees {
+		<-a.ended
+		m.lookForSignature(a, "fence")
+		m.lookForSignature(a, "record")
+	}
+	add(l.record, &l.Meetings, m.minutes)
+}
+
+func (c *checker) checkMeeting(m *minutes) {
+	next := c.chain.Epoch(m.Epoch + 1)
+	for _, a := range m.Acts {
 		switch {
-		case a.hasEnded() && a.status != 0:
-			l.found("Progress", "attend-fails", "%s: status %d: %s", a.name, a.status, a.out)
-		case !a.hasEnded() && !a.late.Load():
-			l.found("Progress", "attend-stays", "%s is still running a minute after the epoch opened", a.name)
-		case a.hasEnded() && (err != nil || chain.Current().Number <= m.epoch):
-			l.found("Signing", "trust-file-stays-old", "%s: %v", a.name, err)
+		case a.What == "doubts", a.What == "asks which" && len(m.wordsRead()) <= 2: // With one fence and one record, there is no choice.
+			c.violate("Signing", "true-draft-doubted", "%s: %s", a.Who, a.Text)
+		case a.What == "asks" && !slices.Contains(m.wordsRead(), a.Text):
+			c.violate("Signing", "other-words", "%s is asked to sign the %s %q, which the commander never read", a.Who, a.Statement, a.Text)
+		case a.What == "has signed" && !slices.Contains(m.agreed(a.Statement, a.Time), a.Who):
+			c.violate("Signing", "signed-unasked", "%s has signed the %s at %s, with no yes", a.Who, a.Statement, clock(a.Time))
+		// Only an upkeep that needs every mirror may refuse, and only before its fence.
+		case a.What == "ends" && (next == nil || next.Record.Kind == trust.Recovery || !strings.Contains(a.Text, "nothing was fenced, since the next record is of version 3")):
+			c.violate("Progress", "commander-gives-up", "%s", a.Text)
 		}
 	}
-	for _, statement := range []string{"fence", "record"} {
-		if _, err := os.Stat(filepath.Join(m.trustees[3].dir, "signed", statement)); err == nil {
-			l.found("Signing", "signed-unasked", "%s said no, and has signed the %s", m.trustees[3].name, statement)
+	if !m.Opened || next == nil {
+		c.violate("Progress", "mailbox-stalls", "%v said yes to the fence, and %v to the record", m.agreed("fence", math.MaxInt64), m.agreed("record", math.MaxInt64))
+		return // The recorder then signed with the trustees' keys.
+	}
+	for _, s := range c.Stands {
+		if s.Epoch == m.Epoch && s.Fenced && len(m.agreed("fence", s.Seen)) < 3 || s.Epoch > m.Epoch && len(m.agreed("record", s.Seen)) < 3 {
+			c.violate("Signing", "done-without-a-quorum", "%s is in epoch %d at %s, fenced %v", s.Name, s.Epoch, clock(s.Seen), s.Fenced)
+		}
+	}
+	for statement, signatures := range map[string]trust.Approvals{"fence": next.Record.Fence.Signatures, "record": next.Record.Signatures} {
+		common := m.wordsRead() // to which every signer said yes
+		for _, t := range c.chain.Epoch(m.Epoch).Config.Trustees {
+			if !slices.ContainsFunc(signatures, func(a trust.Approval) bool { return a.Key == t.Key }) {
+				continue
+			}
+			if !slices.Contains(m.agreed(statement, math.MaxInt64), t.Name) {
+				c.violate("Signing", "published-unasked", "epoch %d has %s's signature on its %s, with no yes", next.Number, t.Name, statement)
+			}
+			common = slices.DeleteFunc(common, func(words string) bool {
+				return !slices.ContainsFunc(m.Acts, func(a act) bool {
+					return a.Who == t.Name && a.What == "yes" && a.Statement == statement && a.Text == words
+				})
+			})
+		}
+		if len(common) == 0 {
+			c.violate("Signing", "signed-other-words", "the signers of epoch %d's %s did not all say yes to the same words", next.Number, statement)
+		}
+	}
+	for _, p := range m.Partings {
+		switch {
+		case p.Ended && p.Status != 0:
+			c.violate("Progress", "attend-fails", "%s: status %d: %s", p.Name, p.Status, p.Out)
+		case !p.Ended && !p.Late:
+			c.violate("Progress", "attend-stays", "%s is still running a minute after the epoch opened", p.Name)
+		case p.Ended && p.Epoch <= m.Epoch:
+			c.violate("Signing", "trust-file-stays-old", "%s has epoch %d", p.Name, p.Epoch)
 		}
 	}
 }

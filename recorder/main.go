@@ -19,15 +19,15 @@ import (
 )
 
 type options struct {
-	updates, lookups, large                                         float64
-	most                                                            uint64
-	erasure, control, stuck, wild, nginx, power, staff, tls, clerks bool
-	erasures, resent                                                int
-	slow                                                            string
-	roundTrip, far, farMirrors, apart                               time.Duration
-	followers, setters, port                                        int
-	from, members, how, whose                                       string
-	histories                                                       float64
+	updates, lookups, large                                                float64
+	most                                                                   uint64
+	erasure, control, stuck, wild, nginx, power, staff, tls, clerks, guest bool
+	erasures, resent                                                       int
+	slow                                                                   string
+	roundTrip, far, farMirrors, apart                                      time.Duration
+	followers, setters, port                                               int
+	from, members, how, whose                                              string
+	histories                                                              float64
 }
 
 var dealer *rand.Rand
@@ -68,6 +68,10 @@ func main() {
 	only := flag.String("only", "", "only violations of these kinds, with commas, decide the exit status")
 	doctored := flag.Bool("doctor", false, "also show that doctored copies of the record fail")
 	again := flag.String("check", "", "only check the record in this file")
+	plan := flag.String("attach", "", "load the running registry that this file describes, until SIGUSR1 or SIGTERM, and leave the record in -dir")
+	flag.BoolVar(&o.guest, "guest", false, "test -attach: a second recorder attaches, and records faults and a recovery")
+	timeline := flag.String("timeline", "", "for -check of an attached run: the file that lists its faults")
+	cert := flag.String("certificate", "", "for -check of an attached run: the recovery's certificate")
 	seed := flag.Uint64("seed", 1, "fixes the episodes that -duration deals, not their details or timing")
 	flag.Parse()
 	dealer = rand.New(rand.NewPCG(*seed, 0))
@@ -81,11 +85,18 @@ func main() {
 	if *only != "" {
 		kinds = strings.Split(*only, ",")
 	}
+	if *plan != "" {
+		attach(o, *plan, *dir)
+		return
+	}
 	r := &record{}
 	if *again != "" {
 		file, err := os.Open(*again)
 		must(err)
 		must(gob.NewDecoder(file).Decode(r))
+		if r.Attached != nil {
+			r.addAccounts(*timeline, *cert)
+		}
 	} else {
 		plan := slices.Sorted(maps.Keys(episodes))
 		dealer.Shuffle(len(plan), func(i, j int) { plan[i], plan[j] = plan[j], plan[i] })
@@ -98,6 +109,7 @@ func main() {
 	}
 	c := check(r)
 	violations := c.report(kinds)
+	c.reportTimeline()
 	if *doctored {
 		violations += doctor(c)
 	}
@@ -133,6 +145,11 @@ func run(o options, dir string, witnesses int, fill uint64, plan []string, durat
 	c.start(c.every()...)
 	l := newLoad(c, o)
 	l.fillTo(fill)
+	if o.guest {
+		status := hostGuest(l, c)
+		cleanUp()
+		os.Exit(status)
+	}
 	l.bulking.Store(true)
 	ctx, stop := context.WithCancel(context.Background())
 	done := make(chan struct{})
@@ -168,10 +185,7 @@ func run(o options, dir string, witnesses int, fill uint64, plan []string, durat
 	<-done
 	l.collect(healthy, time.Now())
 	if keep {
-		file, err := os.Create(c.path("record"))
-		must(err)
-		must(gob.NewEncoder(file).Encode(l.record))
-		must(file.Close())
+		l.writeTo(c.path("record"))
 	}
 	return l.record
 }

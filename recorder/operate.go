@@ -137,11 +137,9 @@ func (e *epochChange) finish() bool {
 	return false
 }
 
-func (e *epochChange) done() bool {
-	if !e.recovery {
-		return true
-	}
-	b, err := os.ReadFile(filepath.Join(e.dir, "certificate"))
+// addCertificate records a recovery's quarantine, and returns its epoch.
+func (r *record) addCertificate(file string) uint64 {
+	b, err := os.ReadFile(file)
 	must(err)
 	cert, err := certificate.Parse(b)
 	must(err)
@@ -149,11 +147,19 @@ func (e *epochChange) done() bool {
 	for _, v := range cert.Quarantine {
 		list[v.Index] = v.Skipped
 	}
-	if e.l.Quarantine == nil {
-		e.l.Quarantine = map[uint64]map[uint64][]number.Range{}
+	if r.Quarantine == nil {
+		r.Quarantine = map[uint64]map[uint64][]number.Range{}
 	}
-	e.l.c.recovered = cert.Records[len(cert.Records)-1].Epoch
-	e.l.Quarantine[e.l.c.recovered] = list
+	epoch := cert.Records[len(cert.Records)-1].Epoch
+	r.Quarantine[epoch] = list
+	return epoch
+}
+
+func (e *epochChange) done() bool {
+	if !e.recovery {
+		return true
+	}
+	e.l.c.recovered = e.l.addCertificate(filepath.Join(e.dir, "certificate"))
 	if rc, out := e.l.c.command("verify", "--trust", e.l.c.trust, filepath.Join(e.dir, "certificate")); rc != 0 {
 		e.l.found("R49", "certificate-does-not-verify", "%s", out)
 	}

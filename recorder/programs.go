@@ -80,14 +80,20 @@ func (p *program) strike(how string) {
 }
 
 func init() {
-	// Every server and the monitor get SIGHUPs, which must stop nothing and slow no write.
+	// Every server and the monitor get SIGHUPs, which must stop nothing and slow no write. With -tls, each brings another certificate.
 	episodes["hangups"] = func(l *load, c *cluster) {
 		ctx, stop := context.WithCancel(context.Background())
 		defer stop()
 		monitor := l.leaveRunning(ctx, "hung-up-monitor", func(string, io.Writer) {}, "audit", "--follow", "--trust", c.trust, "--dir", c.path("hung-up-monitor"))
 		wait(3) // No program can handle a signal before it has started.
 		w := window{Start: now(), Allows: quickWrites, Name: "hangups"}
-		for range 10 {
+		var good []byte
+		for i := range 10 {
+			if c.mirrors[0].tls && i%3 == 1 { // The key is not the certificate's, so the nodes must keep what they have.
+				c.putCertificate(i%2, 1-i%2)
+			} else if c.mirrors[0].tls {
+				good = c.putCertificate(i%2, i%2)
+			}
 			monitor.signal(syscall.SIGHUP)
 			for _, n := range c.every() {
 				if n.mu.Lock(); n.cmd != nil {
@@ -96,6 +102,7 @@ func init() {
 				n.mu.Unlock()
 			}
 			wait(.5)
+			l.shakeHands(good)
 		}
 		w.End = now()
 		add(l.record, &l.Windows, w)

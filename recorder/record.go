@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/gob"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 
@@ -14,8 +16,12 @@ import (
 
 // A run works on one /16, in cells of 128 addresses. The first cells are the market, where
 // blocks are sold. The next keep their holder and are edited. The last are edited in bulk.
+var (
+	base    uint64 = 100<<24 | 64<<16
+	handles        = "H" // a holder's handle is this and its number
+)
+
 const (
-	base        = 100<<24 | 64<<16
 	cellSize    = 128
 	cells       = 512
 	marketCells = 128
@@ -118,6 +124,7 @@ const (
 type window struct {
 	Start, End   int64
 	Allows, Name string
+	NoReads      bool // no server may be there to read from
 }
 
 type logCopy struct {
@@ -167,15 +174,32 @@ type record struct {
 	Errands           []*errand
 	Thefts            []*theft
 	Atoms             []*atomPage
+	Excerpts          []*excerpt
+	FirstWatches      []*firstWatch
+	Handshakes        []*handshake
+	Sittings          []*sitting
+	BaseChecks        []*baseCheck
+	Meetings          []*minutes
+	Attached          *attachment // see attach.go
 
 	// How things stood at the end.
 	Chain      string
 	At         checkpoint.Number
-	Log        [][]byte
+	Before     prefix
+	Log        [][]byte // from entry Before.Size on
 	Copies     []logCopy
 	Kept       []kept
 	Quarantine map[uint64]map[uint64][]number.Range // by the recovery's epoch
 	Verified   int
+}
+
+func (r *record) entry(index uint64) []byte { return r.Log[index-r.Before.Size] }
+
+func (r *record) writeTo(path string) {
+	file, err := os.Create(path)
+	must(err)
+	must(gob.NewEncoder(file).Encode(r))
+	must(file.Close())
 }
 
 func add[T any](r *record, list *[]T, item T) {

@@ -164,7 +164,7 @@ func (c *checker) checkFilter(r *read) {
 	}
 	for epoch := r.At.Epoch; epoch > 0; epoch-- {
 		for size := r.At.Size; size > 0; size-- {
-			if entry.TypeOf(c.Log[size-1]) != entry.TypeSeal {
+			if entry.TypeOf(c.entry(size-1)) != entry.TypeSeal {
 				continue
 			}
 			var want []string

@@ -95,6 +95,7 @@ func (l *load) watch(ctx context.Context, replica *node) {
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		var h api.Head
 		if fetchJSON(2*time.Second, replica.url()+api.PathHead, nil, &h) == nil && h.Checkpoint != nil && len(h.Seal) == 33 {
+			replica.heard.Store(now())
 			l.note(replica.name, h.Checkpoint)
 			l.stateRoots.LoadOrStore(trust.NumberOf(h.Checkpoint.Checkpoint), [32]byte(h.Seal[1:]))
 		}
@@ -113,9 +114,13 @@ func (l *load) nameOf(url string) string {
 // ask makes a read and records it. The head is nil if the call failed or was raw.
 func (l *load) ask(s *session, r *read) (head *client.Head) {
 	if r.Kind == "document" {
-		return l.askAt(s, pick(l.c.replicas), r)
+		return l.askAt(s, anyOf(l.c.replicas), r)
 	}
-	return l.askAt(s, pick(l.c.servers()), r)
+	at := anyOf(l.c.servers())
+	if r.Kind == "rdap" && at.rdap == "" || r.Kind == "whois" && at.whois == "" {
+		r.Kind = "cell"
+	}
+	return l.askAt(s, at, r)
 }
 
 // askAt is ask, with the server for a raw read.
@@ -318,7 +323,7 @@ func (l *load) stock(at *node, r *read) (err error) {
 	holder := stranger
 	if handle == "POOL" {
 		holder = pool
-	} else if n, err := strconv.Atoi(strings.TrimPrefix(handle, "H")); err == nil {
+	} else if n, err := strconv.Atoi(strings.TrimPrefix(handle, handles)); err == nil {
 		holder = n
 	}
 	r.Saw.Spans = []span{{r.Cell, r.Cell, holder}}
@@ -330,7 +335,7 @@ func (l *load) stock(at *node, r *read) (err error) {
 
 // document asks as a trustee, or if r.Of is a stranger with a key that may not read it.
 func (l *load) document(at *node, r *read) error {
-	key := l.c.trustees[4]
+	key := l.c.reader()
 	if r.Of == stranger {
 		key = l.c.operator
 	}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"meridian.example/cadastre/entry"
 )
 
 // Trustees sit beside the load, and later check a recovery from the base that they vouched for.
@@ -46,16 +48,53 @@ func (l *load) vouched() (sizes []uint64) {
 	return sizes
 }
 
-// sit has a quorum sit in turn, and each exit with status. All that was saved before must then be under a vouched base.
-func (l *load) sit(status int) {
-	before := l.probe().At.Size
+// A sitting is a quorum's, in turn and with no fault.
+type sitting struct {
+	Saved  uint64 // the size of a checkpoint from before it
+	Forged bool   // the log has a forgery that no recovery has undone
+	Jobs   []*job
+	Bases  []uint64 // that were vouched afterwards
+}
+
+// A baseCheck is a trustee's check of a true record, in an empty directory.
+type baseCheck struct {
+	Job                   *job
+	Bases                 []uint64
+	StolenFrom, StartedAt uint64
+}
+
+func (l *load) sit(forged bool) {
+	s := &sitting{Saved: l.probe().At.Size, Forged: forged}
 	for _, trustee := range rand.Perm(len(l.c.trustees))[:3] {
-		if j := l.vouch(trustee, time.Minute); j.Status != status {
-			l.found("sittings", "sitting-fails", "status %d, not %d: %s", j.Status, status, tail(j.Out, 900))
+		s.Jobs = append(s.Jobs, l.vouch(trustee, time.Minute))
+	}
+	s.Bases = l.vouched()
+	add(l.record, &l.Sittings, s)
+}
+
+// checkSitting demands an alarm just if there is a forgery, and all that was saved before under a vouched base.
+func (c *checker) checkSitting(s *sitting) {
+	for _, j := range s.Jobs {
+		if want := map[bool]int{false: 0, true: 4}[s.Forged]; j.Status != want {
+			c.violate("sittings", "sitting-fails", "status %d, not %d: %s", j.Status, want, tail(j.Out, 600))
 		}
 	}
-	if sizes := l.vouched(); newestUpTo(sizes, 1<<62) < before {
-		l.found("sittings", "no-base", "a quorum sat after entry %d, and the bases are %v", before, sizes)
+	if newestUpTo(s.Bases, 1<<62) < s.Saved {
+		c.violate("sittings", "no-base", "a quorum sat after entry %d, and the bases are %v", s.Saved, s.Bases)
+	}
+	for _, size := range s.Bases {
+		if size == 0 || size > c.At.Size || entry.TypeOf(c.entry(size-1)) != entry.TypeSeal {
+			c.violate("sittings", "base-off-the-log", "the base at %d is not at a seal of the final log", size)
+		}
+	}
+}
+
+// checkBaseCheck demands a start at the newest base that the ruling does not reach, and the operator's roots.
+func (c *checker) checkBaseCheck(b *baseCheck) {
+	if b.Job.Status != 0 {
+		c.violate("R45", "true-record-not-passed", "%d %s", b.Job.Status, tail(b.Job.Out, 600))
+	} else if want := newestUpTo(b.Bases, b.StolenFrom); b.StartedAt < want || b.StartedAt > b.StolenFrom {
+		c.violate("sittings", "wrong-base", "%s started at %d, not %d, under a ruling from %d", b.Job.From, b.StartedAt, want, b.StolenFrom)
 	}
 }
 
@@ -68,11 +107,10 @@ func newestUpTo(sizes []uint64, most uint64) (newest uint64) {
 	return newest
 }
 
-// signFromBase has a quorum check and sign the record, each in an empty directory. They must start
-// from the newest base that the ruling does not reach, and come to the operator's roots.
+// signFromBase has a quorum check and sign the record, each in an empty directory.
 func (e *epochChange) signFromBase() {
 	l := e.l
-	want := newestUpTo(l.vouched(), e.stolenFrom)
+	bases := l.vouched()
 	if !e.draft() || !e.fence() {
 		l.found("R17", "no-record", "%s", e.last)
 		return
@@ -83,18 +121,14 @@ func (e *epochChange) signFromBase() {
 		var check struct{ Base struct{ Size uint64 } }
 		j.result(&check)
 		say("  %s checks from entry %d", name, check.Base.Size)
-		if j.Status != 0 {
-			l.found("R45", "true-record-not-passed", "%d %s", j.Status, tail(j.Out, 900))
-		} else if check.Base.Size < want || check.Base.Size > e.stolenFrom {
-			l.found("sittings", "wrong-base", "%s started at %d, not %d, under a ruling from %d", name, check.Base.Size, want, e.stolenFrom)
-		}
+		add(l.record, &l.BaseChecks, &baseCheck{j, bases, e.stolenFrom, check.Base.Size})
 	}
 }
 
 func init() {
 	episodes["sitting"] = func(l *load, c *cluster) {
 		w := window{Start: now(), Allows: quickWrites, Name: "a sitting"}
-		l.sit(0)
+		l.sit(false)
 		wait(2) // for the edits under way
 		w.End = now()
 		add(l.record, &l.Windows, w)
@@ -113,7 +147,7 @@ func init() {
 			}
 		})
 		if writes, _ := l.settled("a storm of sittings"); writes {
-			l.sit(0)
+			l.sit(false)
 		}
 	}
 	episodes["sat-recovery"] = func(l *load, c *cluster) {
@@ -125,12 +159,12 @@ func init() {
 	}
 	// The trustees sit before the robbery, and half the time again after it.
 	scripted["sat-robbery"] = func(l *load, c *cluster) {
-		l.sit(0)
+		l.sit(false)
 		l.robbery(func(e *epochChange) {
 			l.resumesWithin(repairTime, "C16", "after a robbery's storm") // Followers rightly stay behind.
 			if rand.IntN(2) == 0 {
 				say("  the trustees sit on the forgery")
-				l.sit(4)
+				l.sit(true)
 			}
 			e.signFromBase()
 		})

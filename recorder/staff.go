@@ -198,6 +198,7 @@ func (l *load) afterRecovery(dir string) {
 type theft struct {
 	Epoch      uint64
 	Start, End int64
+	From, To   uint64 // its entries, the thief's enrolment first
 	first      uint64 // the first that names one of the load's holders
 }
 
@@ -302,6 +303,11 @@ func (l *load) robbery(begin func(*epochChange)) {
 	if say("  rob: %s", tail(out, 300)); rc != 0 {
 		giveUp("rob: %s", out)
 	}
+	var robbed struct{ Verdicts []struct{ Index uint64 } }
+	text, err := os.ReadFile(c.path(fmt.Sprint("robbed", t.Epoch)))
+	must(err)
+	must(json.Unmarshal(text, &robbed))
+	t.From, t.To = robbed.Verdicts[0].Index-1, robbed.Verdicts[len(robbed.Verdicts)-1].Index
 	c.start(c.replicas...)
 	l.still.Store(false)
 	wait(4)
@@ -323,6 +329,9 @@ func (l *load) robbery(begin func(*epochChange)) {
 		e.serve()
 		l.settled("a robbery")
 		t.End = now() + 2*second
+		for h := 1; h <= holders; h++ { // The victims' histories must now show the forgeries as set aside.
+			l.ask(l.anySession(), &read{Kind: "history", Cell: -1, Of: h, Query: "holder:" + l.Holders[h].String(), Before: t.To + 1})
+		}
 	}
 }
 
@@ -333,7 +342,7 @@ func (r *record) robbedAt(start, end int64) bool {
 
 func (c *checker) theftAt(index uint64) *theft {
 	for _, t := range c.Thefts {
-		if next := c.chain.Epoch(t.Epoch + 1); index >= c.chain.Epoch(t.Epoch).Record.Head.Size && (next == nil || index < next.Record.Head.Size) {
+		if t.From <= index && index <= t.To {
 			return t
 		}
 	}
@@ -343,6 +352,20 @@ func (c *checker) theftAt(index uint64) *theft {
 // forged reports whether a checkpoint lies between a forgery and its recovery.
 func (c *checker) forged(at checkpoint.Number) bool {
 	return slices.ContainsFunc(c.Thefts, func(t *theft) bool { return t.Epoch == at.Epoch && t.first > 0 && at.Size > t.first })
+}
+
+// showsForgery reports whether a forgery may show in a true answer of the robbed registry.
+func (c *checker) showsForgery(r *read) bool {
+	forged := func(list []uint64) bool {
+		return slices.ContainsFunc(list, func(index uint64) bool { return c.forgeries[index] })
+	}
+	switch {
+	case !c.forged(r.At) || slices.Contains([]string{"feed", "filter", "history", "entry"}, r.Kind):
+		return false
+	case r.Kind == "holder":
+		return forged(c.ofHolder[r.Of])
+	}
+	return r.Cell < 0 || forged(c.ofCell[r.Cell]) || forged(c.ofCell[r.Cell^1]) // A route may cover a pair.
 }
 
 func (c *checker) checkStaff() {
@@ -356,11 +379,7 @@ func (c *checker) checkStaff() {
 			c.violate("O7 O8", "backup-falsely-old", "no recovery follows %s: %s", s.Checkpoint, tail(j.Out, 500))
 		}
 		if j.Kind == "monitor" && j.Status >= 0 && !c.robbedAt(j.Start, j.End) {
-			kind := "monitor-exits"
-			if strings.Contains(j.Out, "withheld") {
-				kind = "known-monitor-withheld"
-			}
-			c.violate("R14 R15", kind, "%d at %s: %s", j.Status, clock(j.End), tail(j.Out, 500))
+			c.violate("R14 R15", "monitor-exits", "%d at %s: %s", j.Status, clock(j.End), tail(j.Out, 500))
 		}
 	}
 	for epoch, told := range c.Told {

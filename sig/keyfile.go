@@ -88,7 +88,7 @@ func WriteKeyText(path string, text []byte) error {
 
 // writeWhole gives a new file its name only once it is written, so that a kill leaves no empty key.
 func writeWhole(path string, text []byte) error {
-	f, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
+	f, err := durable.CreatePrivate(filepath.Dir(path))
 	if err != nil {
 		return errors.Unwrap(err) // the temporary name would mean nothing to whoever chose path
 	}

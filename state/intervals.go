@@ -75,6 +75,19 @@ func (s *State) SampleRecords(every int, visit func(number.Range)) {
 	}
 }
 
+// AboutRecords estimates how many records there are, and reads none.
+func (s *State) AboutRecords() (count int64) {
+	const every = 128
+	s.SampleRecords(every, func(number.Range) { count += every })
+	return count
+}
+
+// Touch walks to the records with the covering prefix of r, so that the next reader of a stored state finds that part built.
+func (s *State) Touch(r number.Range) {
+	var key keyBuffer
+	s.reader.Get(key.numbers(r))
+}
+
 // A Skimmer reads records as a trie.Skimmer does, for one goroutine. Each lasts until it reads on.
 type Skimmer struct{ of *trie.Skimmer }
 

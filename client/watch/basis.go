@@ -28,7 +28,7 @@ type Basis struct {
 	// Named is how many of its entries name the holder.
 	Named uint64 `json:"named"`
 
-	// The rest is what only the replicas say is complete.
+	// The rest is what only a replica, or two mirrors, say is complete.
 
 	// Unproven are other holders' valid changes at watched numbers that the holder did not hold, as after a sale, or a theft that nobody has ruled on.
 	Unproven []Stretch `json:"unproven,omitempty"`
@@ -45,7 +45,7 @@ type Stretch struct {
 	End     uint64       `json:"end"`
 }
 
-// IsProven reports whether nothing rests on the replicas' word.
+// IsProven reports whether nothing rests on those nodes' word.
 func (b Basis) IsProven() bool { return len(b.Unproven) == 0 && !b.Assignments && b.Junk == 0 }
 
 // stretchesShown is how many String lists.
@@ -54,7 +54,7 @@ const stretchesShown = 10
 func (b Basis) String() string {
 	text := b.Vouched()
 	if !b.IsProven() {
-		text += "\nNOT PROVEN complete, since only the replicas list them, unless you give --whole-log:"
+		text += "\nNOT PROVEN complete, since only the replicas or mirrors list them, unless you give --whole-log:"
 	}
 	for _, gap := range b.Gaps() {
 		text += "\n  - " + gap
@@ -68,7 +68,7 @@ func (b Basis) Vouched() string {
 		b.Size, b.Named, b.Holder.Short(), strings.Join(b.Signers, ", "))
 }
 
-// Gaps name what only the replicas list.
+// Gaps name what only the replicas or mirrors list.
 func (b Basis) Gaps() (gaps []string) {
 	add := func(format string, args ...any) { gaps = append(gaps, fmt.Sprintf(format, args...)) }
 	for _, s := range b.Unproven[:min(len(b.Unproven), stretchesShown)] {

@@ -348,8 +348,54 @@ func TestNoOtherEntryMakesUpForOneThatIsLeftOut(t *testing.T) {
 		"altered": s.rewriting(honest, size, edit(func(p *excerpt.Part) { p.Entries[1].Bytes[len(p.Entries[1].Bytes)-1]++ })),
 		"endless": s.rewriting(honest, size, func(excerpt.Part) []excerpt.Part { return nil }),
 	} {
-		if got := s.wantAsWhole(s.alice, 1, 0, replica); !strings.Contains(got.warnings, "the replicas gave") {
+		if got := s.wantAsWhole(s.alice, 1, 0, replica); !strings.Contains(got.warnings, "the replicas and mirrors gave") {
 			t.Errorf("%s: it warned %q", name, got.warnings)
+		}
+	}
+}
+
+// searchingMirror gives excerpts that lack some entries, and counts the requests for whole entries.
+func (s *scene) searchingMirror(whole *atomic.Int64, hidden ...uint64) string {
+	index := s.replica(hidden...)
+	return proxy(s.t, s.options.Mirrors[0], func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != api.PathExcerpt {
+			return false
+		}
+		if !r.URL.Query().Has(excerpt.IndexesParameter) {
+			whole.Add(1)
+		}
+		body, _ := io.ReadAll(r.Body)
+		if reply, err := fetch.Post(r.Context(), http.DefaultClient, index+r.URL.RequestURI(), bytes.NewReader(body)); err == nil {
+			defer reply.Close()
+			_, _ = io.Copy(w, reply)
+		}
+		return true
+	})
+}
+
+func TestTheMirrorsStandInForAReplicaThatLacksTheLogAndNoneIsBelievedAlone(t *testing.T) {
+	testenv.Slow(t)
+	s, sale, resale, size := sold(t)
+	var whole atomic.Int64
+	honest, other := s.searchingMirror(&whole), s.searchingMirror(&whole)
+	liars := []string{s.searchingMirror(&whole, sale), s.searchingMirror(&whole, resale)}
+	fetching := proxy(t, s.replica(), func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == api.PathExcerpt {
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+		return r.URL.Path == api.PathExcerpt
+	})
+	s.options.Mirrors = []string{honest, other}
+	if s.wantAsWhole(s.alice, 1, size, s.replica()); whole.Load() != 0 {
+		t.Errorf("beside a replica that has the log, the mirrors were asked %d times", whole.Load())
+	}
+	if s.wantAsWhole(s.alice, 1, size, fetching); whole.Load() != 2 {
+		t.Errorf("two honest mirrors sent entries %d times, for the holder and for its numbers", whole.Load())
+	}
+	for range 6 { // Any may be asked first.
+		for _, liar := range liars {
+			s.options.Mirrors = []string{liar, honest, other}
+			s.wantAsWhole(s.alice, 1, size, fetching)
 		}
 	}
 }

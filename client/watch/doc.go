@@ -57,7 +57,7 @@
 // bytes for each of your entries, and 100 to 150 for each entry after the base. Most mirrors must answer, or the
 // watch may read the whole log.
 //
-// Only the replicas list these, and the watch says `NOT PROVEN` where any could matter:
+// These are complete only on the word of a replica, or of two mirrors, and the watch says `NOT PROVEN` where any could matter:
 //
 //   - `unproven`: Others' valid changes to watched numbers that you did not hold, as after a sale, or a theft that
 //     nobody has ruled on. The sale or theft itself is proven.
@@ -65,7 +65,7 @@
 //   - `unproven_junk`: Changes that the rules of their day did not know, which have no effect
 //
 // `--whole-log` proves all, and believes no trustee. The whole log is also read if there is no base, if the
-// replicas give too few entries, if yours exceed 16 million or a third of the log, and for `POOL --from 0`. Events
+// nodes give too few entries, if yours exceed 16 million or a third of the log, and for `POOL --from 0`. Events
 // wait until your contacts have been checked, and none is lost meanwhile.
 //
 // # Positions

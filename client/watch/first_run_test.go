@@ -3,6 +3,7 @@ package watch
 import (
 	"fmt"
 	"reflect"
+	"sync"
 	"testing"
 
 	"meridian.example/cadastre/client/watch/internal/filter"
@@ -77,17 +78,19 @@ func TestARoutingChangeByTheHoldersOwnKeyIsToConfirm(t *testing.T) {
 }
 
 func TestAnEditThatIsLoggedAgainIsToConfirm(t *testing.T) {
-	var edit *entry.Change
+	var edits sync.Map // by scene, since those run in parallel
 	describe := func(s *scene, text string) *entry.Change {
 		return s.Change(s.writeOwn(entry.CodeEditRecord, entry.Fields{}.With("descr", text)), "ALICE")
 	}
 	inEveryForm(t, func(s *scene) {
-		edit = describe(s, "old")
+		edit := describe(s, "old")
+		edits.Store(s, edit)
 		s.log(edit)
 	}, func(s *scene) {
 		s.log(describe(s, "new"))
 		s.want("flagged", Event.Flagged, nil)
-		s.want("flagged", Event.Flagged, []entry.ID{s.log(edit)})
+		edit, _ := edits.Load(s)
+		s.want("flagged", Event.Flagged, []entry.ID{s.log(edit.(*entry.Change))})
 	})
 }
 

@@ -153,6 +153,9 @@ func (r recovery) events(ctx context.Context, revisions *feed.Revisions, f *filt
 	if err != nil {
 		return nil, err
 	}
+	if err := revisions.Expect(ctx, own); err != nil {
+		return nil, err
+	}
 	event.More = more
 	events := []Event{event}
 	for _, item := range slices.SortedFunc(slices.Values(slices.Concat(own, others)), byIndex) {

@@ -2,13 +2,12 @@ package watch
 
 import (
 	"context"
-	"os"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/testenv"
 )
@@ -63,10 +62,9 @@ func TestAStoppedProcessWithTheMemorysLockHoldsNoEventBack(t *testing.T) {
 	_, err := c.Refresh(t.Context())
 	logtest.Must(t, err)
 	steal(r, alice, thief, "10.1.5.0/24")
-	dir, err := os.Open(c.Dir())
+	dir, err := durable.Lock(c.Dir())
 	logtest.Must(t, err)
 	defer dir.Close()
-	logtest.Must(t, syscall.Flock(int(dir.Fd()), syscall.LOCK_EX))
 
 	events, warned := 0, false
 	options := Options{Mirrors: []string{new(mirror).serve(t, r)}, Trouble: func(err error) {

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -51,7 +50,7 @@ func (o overflow) restore(text string) (list, missing string) {
 	if !shortened {
 		return text, ""
 	}
-	whole, err := os.ReadFile(filepath.Join(o.dir, filepath.Base(digest)))
+	whole, err := durable.ReadFile(filepath.Join(o.dir, filepath.Base(digest)))
 	if err != nil || digestOf(string(whole)) != digest {
 		return short, digest
 	}
@@ -69,7 +68,7 @@ func (o overflow) keepLast(p Position) error {
 
 // last returns the stored position of a holder, if that is at an entry.
 func (o overflow) last(holder entry.HolderID, next uint64) (Position, bool) {
-	file, _ := os.ReadFile(filepath.Join(o.dir, "keys-"+holder.String())) // without it, the registry's list is believed
+	file, _ := durable.ReadFile(filepath.Join(o.dir, "keys-"+holder.String())) // without it, the registry's list is believed
 	text, digest, _ := strings.Cut(string(file), "\n")
 	p, err := ParsePosition(text)
 	return p, err == nil && digest == digestOf(text) && p.Next == next

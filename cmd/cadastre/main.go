@@ -4,7 +4,8 @@ package main
 import (
 	"os"
 
+	"meridian.example/cadastre/internal/base/crash"
 	"meridian.example/cadastre/internal/cli"
 )
 
-func main() { os.Exit(cli.Main()) }
+func main() { os.Exit(crash.Apart(cli.Main)) }

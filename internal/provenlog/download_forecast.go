@@ -41,7 +41,7 @@ func (l *Log) meter(ctx context.Context, step string, work progress.Work, chunks
 	case own.Room(l.Tree.Size()) >= work.Bytes:
 		out.Printf("%s: downloading about %s into %s, where later commands will find it", step, size, own.Name())
 	default:
-		out.Printf("%s: downloading about %s. WARNING: %s has room for only the newest %s, so a ruling that reaches further back downloads the rest again: free some disk, or raise any %s",
+		out.Printf("%s: downloading about %s. WARNING: %s has room for only %s more, and keeps the newest part, so a ruling that reaches further back downloads the rest again: free some disk, or raise any %s",
 			step, size, own.Name(), humanize.Bytes(own.Room(l.Tree.Size())), owncopy.LimitVariable)
 	}
 	if scanned := l.scannedBytes(ctx, nodes, chunks); scanned > work.Bytes {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sort"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -121,6 +122,18 @@ func (l *Log) Kept(n uint64) bool {
 	}
 	own.relied.Store(n, true)
 	return true
+}
+
+// KeptFrom returns the entry from which on no whole chunk would be downloaded a second time, since the own copy has room for those that only nodes have.
+func (l *Log) KeptFrom() uint64 {
+	chunks := l.Tree.Size() / stitch.ChunkSize
+	if own := keeperAmong(l.Tree.Sources()); own != nil {
+		chunks = uint64(sort.Search(int(chunks), func(n int) bool { return own.HasRoomFor(l.Tree.Size(), uint64(n)) }))
+	}
+	for chunks > 0 && !l.isDistant(chunks-1) {
+		chunks--
+	}
+	return chunks * stitch.ChunkSize
 }
 
 // Relied lists the whole chunks for which Kept has reported true.

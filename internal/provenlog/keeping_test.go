@@ -32,6 +32,8 @@ type mirrors struct {
 	sent    atomic.Int64
 	// bundles counts the requests for tiles of entries.
 	bundles atomic.Int64
+	// down has them drop each connection.
+	down atomic.Bool
 }
 
 // fixedCost is the hashes and the last tile of each of three mirrors, with room to spare.
@@ -67,6 +69,9 @@ func (m *mirrors) grow(t *testing.T, size int) {
 }
 
 func (m *mirrors) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if m.down.Load() {
+		panic(http.ErrAbortHandler)
+	}
 	if strings.Contains(r.URL.Path, "/tile/entries/") {
 		m.bundles.Add(1)
 	}
@@ -297,7 +302,7 @@ func TestALongReadSaysWhatItWillDownload(t *testing.T) {
 		must(t, l.ProveRest(t.Context()))
 		return out.String()
 	}
-	if text := said(1000); !strings.Contains(text, "has room for only the newest 1.0 kB") {
+	if text := said(1000); !strings.Contains(text, "has room for only 1.0 kB more") {
 		t.Errorf("with no room it said %q", text)
 	}
 	if text := said(1 << 30); !strings.Contains(text, " MB into "+own.OwnCopy) {

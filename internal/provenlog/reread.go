@@ -84,6 +84,12 @@ func (l *Log) ProbeGaps(ctx context.Context, gaps replay.Gaps) error {
 	return l.proveWithGaps(ctx, nil, gaps)
 }
 
+// StillLacks reports whether the holes among the first entries are just these gaps, as far as ProbeGaps shows. It leaves the tallies alone.
+func (l *Log) StillLacks(ctx context.Context, size uint64, gaps replay.Gaps) bool {
+	again := l.Again()
+	return again.ProbeGaps(ctx, gaps) == nil && slices.Equal(gapsOf(again.Skipped()).Within(0, size), gaps)
+}
+
 // proveWithGaps proves these chunks, and those of the gaps that no trustees have given up.
 func (l *Log) proveWithGaps(ctx context.Context, chunks []uint64, gaps replay.Gaps) error {
 	givenUp := gapsOf(l.lost)

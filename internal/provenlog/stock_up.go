@@ -2,8 +2,9 @@ package provenlog
 
 import (
 	"context"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -26,32 +27,43 @@ func (l *Log) LeaveFree(bytes uint64) {
 
 // StockUp fetches into the own copy the whole chunks that only nodes have, backwards from the head to the one with entry first.
 // It begins no more once the disk is full, or isWanted reports false. Those under way are finished, so no byte is wasted.
-// It returns the entry down to which it went. A chunk that no node gives is left to the replay, which says so.
-func (l *Log) StockUp(ctx context.Context, first uint64, isWanted func() bool) (reached uint64) {
-	own, stored := keeperAmong(l.Tree.Sources()), l.Again().Stored()
-	meter := l.Progress.Meter("fetching ahead", l.Tree.Size()-min(first, l.Tree.Size()))
+// It returns the entry down to which it went, and how many chunks on the way no node gave.
+func (l *Log) StockUp(ctx context.Context, first uint64, isWanted func() bool) (reached uint64, missed int) {
+	own, stored, size := keeperAmong(l.Tree.Sources()), l.Again().Stored(), l.Tree.Size()
+	if own == nil || first >= size {
+		return size, 0
+	}
+	var distant []uint64
+	for n := first / stitch.ChunkSize; n < l.Tree.Chunks(); n++ {
+		if l.isDistant(n) {
+			distant = append(distant, n)
+		}
+	}
+	meter := l.Progress.Meter("fetching ahead", uint64(len(distant))*stitch.ChunkSize)
 	defer meter.Stop()
-	var fetching errgroup.Group
-	defer func() { _ = fetching.Wait() }() // no fetch fails
+	var fetching sync.WaitGroup
+	var failures atomic.Int64
 	walkers := make(chan *segment.Walker, stockedAtOnce)
 	for range stockedAtOnce {
 		walkers <- new(segment.Walker)
 	}
-	for reached = l.Tree.Size(); own != nil && reached > first; {
-		n := (reached - 1) / stitch.ChunkSize
-		if l.isDistant(n) {
-			walker := <-walkers
-			if ctx.Err() != nil || !isWanted() || !own.HasRoomFor(l.Tree.Size()+roomForGrowth, n) {
-				break
-			}
-			fetching.Go(func() error {
-				stored.Offer(ctx, n, func(p *segment.Packed, want entry.Hash) bool { return l.Fingerprints.Prove(walker, p, want) })
-				walkers <- walker
-				return nil
-			})
+	reached = first / stitch.ChunkSize * stitch.ChunkSize
+	for _, n := range slices.Backward(distant) {
+		walker := <-walkers
+		if ctx.Err() != nil || !isWanted() || !own.HasRoomFor(size+roomForGrowth, n) {
+			reached = (n + 1) * stitch.ChunkSize
+			break
 		}
-		reached = n * stitch.ChunkSize
-		meter.Set(l.Tree.Size() - max(reached, first))
+		fetching.Go(func() {
+			prove := func(p *segment.Packed, want entry.Hash) bool { return l.Fingerprints.Prove(walker, p, want) }
+			if stored.Offer(ctx, n, prove) || !l.isDistant(n) {
+				meter.Add(stitch.ChunkSize)
+			} else {
+				failures.Add(1)
+			}
+			walkers <- walker
+		})
 	}
-	return reached
+	fetching.Wait()
+	return reached, int(failures.Load())
 }

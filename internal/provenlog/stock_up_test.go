@@ -17,24 +17,39 @@ func TestStockingUpGoesBackwardsAndFetchesNothingTwice(t *testing.T) {
 	m, own := newMirrors(t, 4*stitch.ChunkSize+10), Sources{OwnCopy: t.TempDir()}
 	whole := m.pass(t, m.open(t, Sources{OwnCopy: t.TempDir()}))
 	l, asked := m.open(t, own), 0
-	want := func(when string, reached, chunk uint64, kept ...uint64) {
+	want := func(when string, first uint64, isWanted func() bool, chunk uint64, kept ...uint64) {
 		t.Helper()
-		if reached != chunk*stitch.ChunkSize || !slices.Equal(keptChunks(l), kept) {
+		if reached, missed := l.StockUp(t.Context(), first, isWanted); missed > 0 || reached != chunk*stitch.ChunkSize || !slices.Equal(keptChunks(l), kept) {
 			t.Errorf("%s, it went down to entry %d, and chunks %v are kept", when, reached, keptChunks(l))
 		}
 	}
-	want("wanted for one chunk", l.StockUp(t.Context(), 0, func() bool { asked++; return asked == 1 }), 3, 3)
+	want("wanted for one chunk", 0, func() bool { asked++; return asked == 1 }, 3, 3)
 
 	always, disk := func() bool { return true }, keeperAmong(l.Tree.Sources())
 	free := disk.Free
 	disk.Free = func() uint64 { return 1<<30 + 5000 + (roomForGrowth/stitch.ChunkSize+1)*owncopy.ChunkBytes }
 	l.LeaveFree(5000)
-	want("on a full disk", l.StockUp(t.Context(), 0, always), 3, 3)
+	want("on a full disk", 0, always, 3, 3)
 
 	disk.Free = free
-	want("asked for part of the second chunk", l.StockUp(t.Context(), stitch.ChunkSize+7, always), 1, 1, 2, 3)
+	want("asked for part of the second chunk", stitch.ChunkSize+7, always, 1, 1, 2, 3)
 	if sent := m.pass(t, m.open(t, own)); sent > whole+2*fixedCost {
 		t.Errorf("%d bytes were pulled in all, and one pass takes %d", sent, whole)
+	}
+}
+
+func TestStockingUpCountsWhatAnOutageKeptFromItAndFetchesThatLater(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	m := newMirrors(t, 2*stitch.ChunkSize+10)
+	l := m.open(t, Sources{OwnCopy: t.TempDir()})
+	_, missed := l.StockUp(t.Context(), 0, func() bool { m.down.Store(true); return true })
+	if missed != 2 {
+		t.Errorf("with the mirrors down it missed %d chunks, and has %v", missed, keptChunks(l))
+	}
+	m.down.Store(false)
+	if _, missed = l.StockUp(t.Context(), 0, func() bool { return true }); missed != 0 || !slices.Equal(keptChunks(l), []uint64{0, 1}) {
+		t.Errorf("once they were back it missed %d chunks, and has %v", missed, keptChunks(l))
 	}
 }
 

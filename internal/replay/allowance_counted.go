@@ -22,7 +22,9 @@ type count struct {
 	titleStarts []number.Range
 	// largestUncut bounds the pieces of the records whose cuts a shard has put off.
 	largestUncut int64
-	loaded       bool
+	// paused is set only in a Stopover.Second, which has no titleStarts.
+	paused *pausedTables
+	loaded bool
 }
 
 // WasLoaded reports whether a result of WithoutRuling is a saved one with nothing added.
@@ -68,6 +70,9 @@ func (r *Result) appendCount(b []byte) []byte {
 	for _, start := range r.count.titleStarts {
 		b = start.Append(b)
 	}
+	if paused := r.count.paused; paused != nil {
+		b = codec.AppendBytes(binary.AppendUvarint(b, paused.lastChange), paused.titles)
+	}
 	return b
 }
 
@@ -79,5 +84,8 @@ func (r *Result) readCount(summary *codec.Reader) {
 	r.count = &count{loaded: true, from: summary.Uint(), largestUncut: int64(summary.Uint()), titleStarts: make([]number.Range, summary.Count(2))}
 	for i := range r.count.titleStarts {
 		summary.RangeInto(&r.count.titleStarts[i])
+	}
+	if summary.Len() > 0 {
+		r.count.paused = &pausedTables{summary.Uint(), summary.Bytes()}
 	}
 }

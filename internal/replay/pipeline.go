@@ -40,6 +40,7 @@ type pipeline struct {
 	keeping sync.WaitGroup
 	// lastKept is the size of the last waypoint, or else of the result that it went on from.
 	lastKept uint64
+	pace     stopoverPace
 
 	result Result
 	// lastChange is the index as of which tombstones are pruned in the end.

@@ -69,6 +69,8 @@ type Options struct {
 	SealsOnTheWay []rules.Stretch
 	// Bases, if set, are made as the replay passes them. Any that it cannot make so cost another replay, as in MakeBases.
 	Bases *Bases
+	// Stopovers may be nil.
+	Stopovers *Stopovers
 
 	Prior
 	Observers
@@ -84,6 +86,8 @@ type Prior struct {
 	// inside From makes From's state unusable, so the replay starts at one of these instead.
 	Fallback  *Result
 	Waypoints Waypoints
+	// Stopover, unless zero, has From or a result for a prefix of its entries. It serves unless a later waypoint does.
+	Stopover Stopover
 	// Unruled, if set, returns nil or a result for From's entries without a draft ruling. It spares a replay with
 	// Options.Second the building of any state, as From itself does if it is such a one.
 	Unruled func() *Result
@@ -241,12 +245,14 @@ type run struct {
 	given entry.Hash
 	// costUpperBound is set if the run extends Counted.
 	costUpperBound *costUpperBound
+	// longestSpan, unless 0, bounds scanLimits.longest.
+	longestSpan int
 }
 
 // isShortTail reports whether the entries after base are quicker added to its trie, on one
 // core, than its whole state is taken apart and built again, on all.
 func (r *run) isShortTail(base *Result) bool {
-	forks := r.Second != nil && r.forksAfter(base.Size)
+	forks := r.Second != nil && r.forksAfter(base.Size) || r.pausedSecond(base) != nil
 	return r.Shards == 0 && r.allowance == nil && !forks && r.Size-base.Size <= max(ChunkSize, base.Size/uint64(64*r.Workers))
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/rules"
 )
 
 // A saved result may be built on only if nothing has changed that shaped it. A later
@@ -26,9 +27,15 @@ func (r *run) refuseFilled(c *stage.Chunk) error {
 	return nil
 }
 
+// Fits reports whether a replay of log under a draft ruling would go on from r, given it as Prior.From.
+func (r *Result) Fits(log Log, pending rules.Ruling) bool {
+	ruled, err := newRun(job{Log: log, Options: Options{Pending: pending, Prior: Prior{From: r}}})
+	return err == nil && ruled.fits(r)
+}
+
 // fits reports whether the run can go on from an earlier result.
 func (r *run) fits(from *Result) bool {
-	if from.State == nil || from.outdated || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
+	if from.State == nil || from.outdated || from.isPaused() || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
 		return false
 	}
 	// The new entries may need to know what an overruled recovery quarantined.

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -32,7 +33,7 @@ func (r *run) scanLimits() scanLimits {
 	allowed := int(r.allowed())
 	scanners := max(1, min(r.Workers, allowed/2/scannerMemory))
 	fitting := min(allowed/12, mostInFlight) / usualChunk * 2 / 3 / scanners
-	return scanLimits{scanners, max(1, min(segment.Chunks, max(usualSpan, fewChunks/scanners), fitting))}
+	return scanLimits{scanners, max(1, min(segment.Chunks, cmp.Or(r.longestSpan, max(usualSpan, fewChunks/scanners)), fitting))}
 }
 
 // inFlight counts chunks. Each scanner holds a span until its signatures are settled. The spare

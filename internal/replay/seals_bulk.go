@@ -13,9 +13,9 @@ import (
 )
 
 // isLongForTrie reports whether so many entries after base are too many to check their seals on its trie.
-// That takes about 15 µs for each, on one core, where loading the tree of hashes takes 1 µs for each key.
+// That takes about 45 µs for each, on one core, where loading the tree of hashes takes 1 µs for each key.
 func (job *job) isLongForTrie(entries uint64, base *Result) bool {
-	return job.Shards > 0 || entries > max(ChunkSize, base.Size/256)
+	return job.Shards > 0 || entries > ChunkSize && entries > uint64(base.State.AboutRecords())/32
 }
 
 func (job *job) checksSealsInBulk(base *Result) bool {

@@ -69,7 +69,10 @@ var errFlooded = errors.New("too many changes have fallen")
 type secondReplay struct {
 	plan  *stage.Plan
 	queue *chunkQueue
+	ctx   context.Context // it outlasts each play of the first
 	stop  context.CancelCauseFunc
+	// pipeline loads that when it is first called.
+	pipeline func() *pipeline
 	// fallen is at most what Ledger.AllowanceLeft will take for the chunks so far.
 	fallen int64
 	body   []byte
@@ -81,8 +84,8 @@ type secondReplay struct {
 	borrowed []*pendingChunk
 	ended    bool
 
-	// done is closed once fork is set, or is known to stay nil. Its result has no state yet: finished has the tables for that.
-	done     chan struct{}
+	// playing lasts until the next pause. After the last, fork is set or stays nil. Its result has no state yet: finished has the tables for that.
+	playing  sync.WaitGroup
 	fork     *Fork
 	finished *pipeline
 }
@@ -148,12 +151,12 @@ func (p *pipeline) copyForSecond(base *Result) (_ *pipeline, err error) {
 }
 
 // withoutRuling is the run of the second replay.
-func (p *pipeline) withoutRuling() *run {
-	r := *p.run
-	log := Log{Size: p.Size, Epochs: p.Epochs, Rules: p.Rules, Machine: Machine{Scratch: p.Scratch, Workers: p.Workers, keepsBase: p.keepsBase}}
-	r.job = UnruledOptions{Allowance: *p.Second, CountFrom: p.Pending.Reach()}.job(log)
-	r.ruled = r.withDraft()
-	return &r
+func (r *run) withoutRuling() *run {
+	second := *r
+	log := Log{Size: r.Size, Epochs: r.Epochs, Rules: r.Rules, Machine: Machine{Scratch: r.Scratch, Workers: r.Workers, keepsBase: r.keepsBase}}
+	second.job = UnruledOptions{Allowance: *r.Second, CountFrom: r.Pending.Reach()}.job(log)
+	second.ruled = second.withDraft()
+	return &second
 }
 
 // planSecond has the scan prepare chunks for the second replay too.
@@ -162,26 +165,63 @@ func (p *pipeline) planSecond() {
 	p.secondPlan.Seed = p.plan.Seed // the scan shares out the records by the first plan
 }
 
-// startSecond starts the replay without the ruling, from the fork.
-func (p *pipeline) startSecond(ctx context.Context, load func() *pipeline) *secondReplay {
-	plan := p.secondPlan
-	ctx, stop := context.WithCancelCause(ctx)
-	s := &secondReplay{plan: plan, queue: newChunkQueue(plan, p.counted, mostInFlight, nil), stop: stop, done: make(chan struct{})}
+// newSecond returns the replay without the ruling, from where the first is now.
+func (p *pipeline) newSecond(ctx context.Context, load func() *pipeline) *secondReplay {
+	s := &secondReplay{plan: p.secondPlan, queue: newChunkQueue(p.secondPlan, p.counted, mostInFlight, nil), pipeline: sync.OnceValue(load)}
+	s.ctx, s.stop = context.WithCancelCause(ctx)
 	s.queue.passOn = s.giveBack
-	go func() {
-		defer close(s.done)
-		second := load()
-		played := second.drive(ctx, s.queue, mostInFlight/usualChunk, nil, second.shardAppliers())
+	return s
+}
+
+// goOnWithSecond sets p.second from a stopover, if it can. base is the first replay's result there.
+func (p *pipeline) goOnWithSecond(ctx context.Context, base, paused *Result) {
+	left, err := base.Ledger.AllowanceLeft(p.Pending.Reach(), *p.Second)
+	if err != nil {
+		return
+	}
+	p.planSecond()
+	second := p.resumeSecond(ctx, paused)
+	if second == nil {
+		p.secondPlan = nil
+		return
+	}
+	p.second = p.newSecond(ctx, func() *pipeline { return second })
+	p.second.fallen = p.Second.Bytes - left.Bytes
+}
+
+// playTo has it follow the first replay's next play. Any earlier one must have been waited for.
+func (s *secondReplay) playTo(end uint64) {
+	if s == nil || s.ended {
+		return
+	}
+	s.playing.Go(func() {
+		second := s.pipeline()
+		second.stopAt(end)
+		played := second.drive(s.ctx, s.queue, mostInFlight/usualChunk, nil, second.shardAppliers())
+		if played == nil && end < second.Size {
+			return
+		}
 		s.end()
-		result, err := second.completeVerdicts(ctx, played)
+		s.pipeline = nil // its tables are of no use unless it has finished
+		result, err := second.completeVerdicts(s.ctx, played)
 		if err == nil {
 			s.finished = second
 		}
 		if err == nil || errors.Is(err, ErrTooWide) {
 			s.fork = &Fork{countFrom: second.countFrom, allowance: *second.allowance, result: result}
 		}
-	}()
-	return s
+	})
+}
+
+// paused waits for the end of a play that is not the last. It returns nil if the second replay has ended.
+func (s *secondReplay) paused() *pipeline {
+	if s == nil {
+		return nil
+	}
+	if s.playing.Wait(); s.ended {
+		return nil
+	}
+	return s.pipeline()
 }
 
 // borrowFrom has a queue's chunks lent to the second replay when they are finished.
@@ -251,7 +291,9 @@ func (s *secondReplay) await(failed error) (*pipeline, *Fork) {
 	if failed != nil {
 		s.stop(failed)
 	}
-	<-s.done
+	if second := s.paused(); second != nil { // the first has failed at a stopover
+		second.sequence.Finish()
+	}
 	s.stop(nil)
 	return s.finished, s.fork
 }

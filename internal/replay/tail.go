@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/holdings"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -17,7 +18,7 @@ import (
 func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	t := &tail{Txn: base.State.Begin(), checked: checked, bulky: buckets{}, run: r, room: base.trieRoom, stop: stop}
+	t := &tail{Txn: base.State.Begin(), base: base.State, checked: checked, bulky: buckets{}, run: r, room: base.trieRoom, stop: stop}
 	plan := r.newPlan(0)
 	p := r.newPipeline(base, plan, holdings.NewSequence(plan, t, base.Tally))
 	if r.allowance != nil {
@@ -57,6 +58,8 @@ func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result
 // tail is a holdings.State that has the records too.
 type tail struct {
 	*state.Txn
+	// base is the state that the Txn began with.
+	base    *state.State
 	checked uint64
 	found   FalseSeals
 	// chunk is the number of the one in hand, and workBefore the Txn's work at its start.
@@ -104,6 +107,12 @@ func (t *tail) PutRecord(name entry.Name, rec rules.Record) {
 	t.bulky.note(name, rec)
 	t.Txn.PutRecord(name, rec)
 }
+
+// Open implements holdings.Opener.
+func (t *tail) Open(r number.Range) { t.base.Touch(r) }
+
+// Openers implements holdings.Opener. A few keep ahead of the one core that applies.
+func (t *tail) Openers() int { return min(3, t.run.Workers-1) }
 
 func (t *tail) OpenEpoch(e rules.Epoch) { rules.OpenEpoch(t.Txn, e) }
 

@@ -30,21 +30,26 @@ func (r *run) base() *Result {
 	if r.From == nil || r.From.outdated {
 		return nil
 	}
-	if r.standsIn(r.Fallback) && r.countsAllAfter(r.Fallback) {
+	serves := func(earlier *Result) bool { return r.standsIn(earlier) && r.countsAllAfter(earlier) }
+	if serves(r.Fallback) {
 		return r.Fallback
 	}
+	var stop *Result // One that a wider ruling's replay left may lie far before a waypoint.
+	if serves(r.Stopover.Result) {
+		stop = r.Stopover.Result
+	}
 	if r.Waypoints == nil {
-		return nil
+		return stop
 	}
 	for _, size := range slices.Backward(r.Waypoints.Sizes()) {
-		if size > min(r.From.Size, r.Pending.Reach(), r.firstCounted()) {
+		if size > min(r.From.Size, r.Pending.Reach(), r.firstCounted()) || stop != nil && size <= stop.Size {
 			continue
 		}
-		if earlier := r.Waypoints.Load(size); r.standsIn(earlier) && r.countsAllAfter(earlier) {
+		if earlier := r.Waypoints.Load(size); serves(earlier) {
 			return earlier
 		}
 	}
-	return nil
+	return stop
 }
 
 // standsIn reports whether the run can go on from a result that may be nil, with From's word on the signatures.
@@ -74,11 +79,14 @@ func (r *run) newWaypoints(start uint64) (sizes []uint64) {
 // playPastWaypoints is play to the end of the log. It pauses at each new waypoint, and where the draft ruling
 // begins, and goes on with the same tables and shards: loading them again would take longer than all the rest.
 func (p *pipeline) playPastWaypoints(ctx context.Context, base *Result) error {
-	if p.Second != nil && p.forksAfter(base.Size) {
+	// The second replay outlasts the scan, and so has a context that does.
+	startSecond := func(load func() *pipeline) { p.second = p.newSecond(ctx, load) }
+	if paused := p.pausedSecond(base); paused != nil {
+		p.goOnWithSecond(ctx, base, paused)
+	} else if p.Second != nil && p.forksAfter(base.Size) {
 		p.planSecond()
 	}
-	// The second replay outlasts the scan, and so has a context that does.
-	startSecond := func(load func() *pipeline) { p.second = p.startSecond(ctx, load) }
+	p.planStopovers()
 	plays := func(scanning context.Context) error { return p.playWithPauses(scanning, base, startSecond) }
 	// Scanners that run on through a pause have their chunks in memory while a state is built.
 	if int64(p.scanLimits().inFlight())*usualChunk > p.heapRoom()/16 {
@@ -88,7 +96,7 @@ func (p *pipeline) playPastWaypoints(ctx context.Context, base *Result) error {
 }
 
 func (p *pipeline) playWithPauses(ctx context.Context, base *Result, startSecond func(load func() *pipeline)) error {
-	fork, forks := forkSize(p.Pending.Reach()), p.secondPlan != nil
+	fork, forks := forkSize(p.Pending.Reach()), p.secondPlan != nil && p.second == nil
 	sizes := p.newWaypoints(base.Size)
 	for i, size := range sizes {
 		if forks && size == fork {
@@ -111,8 +119,8 @@ func (p *pipeline) playWithPauses(ctx context.Context, base *Result, startSecond
 		}
 		p.keepWaypoint(waypoint)
 	}
-	lastPause := p.Size // a second replay cannot be paused
-	if forks {
+	lastPause := p.Size // no base is made beside a second replay
+	if p.secondPlan != nil {
 		lastPause = fork
 	}
 	if err := p.playPastBases(ctx, lastPause); err != nil {
@@ -125,6 +133,9 @@ func (p *pipeline) playWithPauses(ctx context.Context, base *Result, startSecond
 		}
 		startSecond(load)
 	}
+	if err := p.playPastStopovers(ctx, p.Size); err != nil {
+		return err
+	}
 	p.stopAt(p.Size)
 	return p.play(ctx)
 }
@@ -135,16 +146,25 @@ func (p *pipeline) stopAt(end uint64) {
 	shorter := *p.run
 	shorter.Size = end
 	p.start, p.end, p.judge = p.counted, end, newJudge(&shorter, p.result)
+	p.second.playTo(end)
 }
 
 // playUpTo returns the result of so many entries but for its state. The pipeline then leaves that result unchanged.
 func (p *pipeline) playUpTo(ctx context.Context, size uint64) (*Result, error) {
+	if err := p.playPastStopovers(ctx, size); err != nil {
+		return nil, err
+	}
 	p.stopAt(size)
 	if err := p.play(ctx); err != nil {
 		return nil, err
 	}
-	p.result.Tally, p.result.Size = p.sequence.Tally(), size
-	p.result.digest, p.result.given = p.digest(p.result.Opened, size, p.given), p.given
+	return p.resultSoFar(ctx)
+}
+
+// resultSoFar ends a play.
+func (p *pipeline) resultSoFar(ctx context.Context) (*Result, error) {
+	p.result.Tally, p.result.Size = p.sequence.Tally(), p.end
+	p.result.digest, p.result.given = p.digest(p.result.Opened, p.end, p.given), p.given
 	p.result.bad = slices.Clip(p.result.bad)
 	if err := p.judge.finish(&p.result); err != nil {
 		return nil, err

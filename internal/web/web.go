@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"maps"
 	"net/url"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -75,7 +76,12 @@ func newSite(page fs.FS, chain *trust.Chain, release string) (*Site, error) {
 	// Otherwise each level of imports would cost a round trip.
 	var preloads []byte
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		if strings.HasSuffix(name, ".js") && strings.Contains(name, "/") {
+		switch folder := path.Dir(name); {
+		case path.Ext(name) != ".js":
+		case folder == "member" || name == "passkey.js" || folder == "screens" && name != "screens/lookup.js":
+			// HTTP/1.1 brings five files a round trip, so those that a first lookup can do without come last.
+			preloads = fmt.Appendf(preloads, `<link rel="modulepreload" href="%s" fetchpriority="low">`, name)
+		case folder != ".":
 			preloads = fmt.Appendf(preloads, `<link rel="modulepreload" href="%s">`, name)
 		}
 	}
@@ -113,11 +119,11 @@ func (s *Site) Build() string { return fmt.Sprintf("%x", sha256.Sum256(s.files[s
 // Write puts the files in a directory, in place of any with their names.
 func (s *Site) Write(dir string) error {
 	for name, content := range s.files {
-		path := filepath.Join(dir, name)
-		if err := durable.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		file := filepath.Join(dir, name)
+		if err := durable.MkdirAll(filepath.Dir(file), 0o755); err != nil {
 			return err
 		}
-		if err := durable.WriteFile(path, content, 0o644); err != nil {
+		if err := durable.WriteFile(file, content, 0o644); err != nil {
 			return err
 		}
 	}

@@ -1,17 +1,19 @@
 package browser
 
 import (
+	"fmt"
 	"net/url"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/link"
-	"meridian.example/cadastre/trust"
 )
 
-// BenchmarkFirstAnswer follows a link to a lookup in a browser that has nothing, with the page and the
-// replica behind one slow line. It times all until the proven answer is shown, and then a reload.
+// BenchmarkFirstAnswer follows a link to a lookup in a browser that has nothing, with the page and every
+// node behind one slow line. It times all until the proven answer is shown, and then a reload.
 func BenchmarkFirstAnswer(b *testing.B) {
 	r, err := startRegistry(cluster.Options{Dir: b.TempDir(), Witnesses: 40})
 	must(b, err)
@@ -25,17 +27,17 @@ func BenchmarkFirstAnswer(b *testing.B) {
 				must(b, err)
 				near, err := line.Relay("127.0.0.1:" + to.Port())
 				must(b, err)
-				return "http://" + near
+				return strings.TrimPrefix(near, "127.0.0.1:")
 			}
-			chain, err := r.Chain()
-			must(b, err)
-			web, page, err := servePage(r.program, writeFile(b, "trust", chain.WithAddresses(trust.Addresses{Replicas: []string{over(r.Replicas[0].URL)}}).Marshal()))
-			must(b, err)
-			defer stopPage(web)
-			page = over(page) + "/"
+			// A trust file can add a replica's address, but the client would still use the one that the record has.
+			var detours []string
+			for _, n := range slices.Concat(r.Replicas, r.Cosigners()) {
+				detours = append(detours, fmt.Sprintf("MAP %s 127.0.0.1:%s", n.Address(), over(n.URL)))
+			}
+			page := "http://localhost:" + over(r.page) + "/"
 			var first, again time.Duration
 			for b.Loop() {
-				tab := newBrowser(b, page)
+				tab := newBrowserWith(b, page, detours...)
 				began := time.Now()
 				tab.open("#/lookup?q=10.1.0.1").sees(proven)
 				first += time.Since(began)

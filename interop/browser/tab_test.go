@@ -44,13 +44,19 @@ type tab struct {
 // newBrowser starts a Chromium of its own, with empty storage, which can resolve no name but localhost. It opens nothing yet.
 func newBrowser(t testing.TB, url string) *tab {
 	t.Helper()
+	return newBrowserWith(t, url, "EXCLUDE 127.0.0.1")
+}
+
+// newBrowserWith reaches only localhost, and what some rules of Chromium's resolver allow.
+func newBrowserWith(t testing.TB, url string, rules ...string) *tab {
+	t.Helper()
 	program, err := exec.LookPath("chromium")
 	if err != nil {
 		testenv.Lacks(t, "chromium is not installed")
 	}
 	// chromedp turns background networking off, and the sandbox too if it runs as root.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU, chromedp.WSURLReadTimeout(patience),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.0.0.1"),
+		chromedp.Flag("host-resolver-rules", strings.Join(rules, ", ")+", MAP * ~NOTFOUND, EXCLUDE localhost"),
 		chromedp.Flag("no-proxy-server", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("hide-scrollbars", true))
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(stop)

@@ -7,6 +7,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 |---|---|
 | [256-checkpoints-still-force-a-round](256-checkpoints-still-force-a-round.md) | After 256 checkpoints, a round that no witness signed was again the only choice |
 | [a-notices-draft-is-said-to-have-chosen-none](a-notices-draft-is-said-to-have-chosen-none.md) | A notice's draft of a sale was said to have chosen to drop no assignment |
+| [a-slow-watch-fetches-its-chunks-twice](a-slow-watch-fetches-its-chunks-twice.md) | A watch on a slow link fetched much of the log twice |
 | [a-starved-node-fails-the-test-of-faulty-ones](a-starved-node-fails-the-test-of-faulty-ones.md) | The test of faulty nodes failed on a starved machine |
 | [absent-extent-gets-a-give-up](absent-extent-gets-a-give-up.md) | A proxy's 404 for one path got a saved round offered for giving up |
 | [adoption-hides-what-fell-of-pages](adoption-hides-what-fell-of-pages.md) | After an adoption of version 7, a recovery did not know which set had which page |
@@ -141,6 +142,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [cluster-votes-go-without-a-copy](cluster-votes-go-without-a-copy.md) | A mirror that kept a lost round counted as a copy of its rival |
 | [cluster-witnesses-with-the-record-miss-the-holds](cluster-witnesses-with-the-record-miss-the-holds.md) | New witnesses that had an upkeep's record already were never given the pause |
 | [compare-passes-over-aspas](compare-passes-over-aspas.md) | `route compare` passed over a thief's list of providers |
+| [complete-archive-keeps-its-sources-open](complete-archive-keeps-its-sources-open.md) | A complete archive kept files of its sources open |
 | [complete-is-said-too-soon](complete-is-said-too-soon.md) | A node called its archive complete without a recovery's verdicts, or on an old seed |
 | [connection-past-the-limit-gets-no-reply](connection-past-the-limit-gets-no-reply.md) | A change on a connection past the limit ended as unknown |
 | [control-group-limit-unseen](control-group-limit-unseen.md) | A process in a systemd unit, or under version 1 of control groups, does not see its memory limit |
@@ -416,6 +418,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [four-hung-liars-cost-twenty-seconds](four-hung-liars-cost-twenty-seconds.md) | Four witnesses that hung added 20 s to a fenced recovery |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [fresh-junk-fails-every-check](fresh-junk-fails-every-check.md) | After a flood, a mirror that showed fresh junk failed every `trustee check` |
+| [frozen-cosigner-lengthens-the-stop](frozen-cosigner-lengthens-the-stop.md) | One frozen cosigner added 20 to 45 s to a recovery's stop of writes |
 | [frozen-worker-test-hangs](frozen-worker-test-hangs.md) | A frozen worker was not always reported as having stopped answering |
 | [full-disk-offers-give-up](full-disk-offers-give-up.md) | A full disk became a refusal that offered to give entries up |
 | [full-newcomers-pass-the-roll-call](full-newcomers-pass-the-roll-call.md) | An upkeep's roll call counted new cosigners whose disks took no write |
@@ -434,6 +437,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [group-old-leader-ends-unsold-routes](group-old-leader-ends-unsold-routes.md) | During an upgrade, a pause made `reconcile` end the routes of unsold numbers |
 | [half-closed-filter-query-is-dropped](half-closed-filter-query-is-dropped.md) | A filter query on a half-closed connection was dropped under load |
 | [hangup-killed-a-node](hangup-killed-a-node.md) | SIGHUP killed a node, and a renewed certificate needed a restart |
+| [hangup-takes-a-broken-certificate](hangup-takes-a-broken-certificate.md) | SIGHUP replaced a good certificate with one that clients refuse |
 | [held-back-order-crosses-holders](held-back-order-crosses-holders.md) | A held-back order undid a later one for another holder |
 | [held-back-order-undoes-one-of-version-4](held-back-order-undoes-one-of-version-4.md) | A held-back order undid a later one that was saved under version 4 |
 | [hijacked-route-pages-nobody](hijacked-route-pages-nobody.md) | A route that a stolen key signed never reached `watch --exec` |
@@ -536,6 +540,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [last-sale-cuts-a-route-whose-successor-is-held](last-sale-cuts-a-route-whose-successor-is-held.md) | A sale ended a route whose successor was held |
 | [last-seal-replay-has-no-memory-bound](last-seal-replay-has-no-memory-bound.md) | The replay without the ruling ran out of memory |
 | [last-waiting-route-keeps-a-withdrawn-origin](last-waiting-route-keeps-a-withdrawn-origin.md) | A withdrawn origin stayed authorised behind another origin's successor |
+| [late-checkpoint-hides-a-stall](late-checkpoint-hides-a-stall.md) | A replica with no leader stopped saying `stalled`, for 2.5 s |
 | [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
 | [late-hold-ends-a-route](late-hold-ends-a-route.md) | A hold that began during a run cost unsold numbers their route |
 | [late-refusal-keeps-a-call-asking](late-refusal-keeps-a-call-asking.md) | A late refusal kept a call asking until its timeout |
@@ -640,6 +645,8 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [new-replica-seems-ready-for-writes](new-replica-seems-ready-for-writes.md) | A replica with no leader yet said that it was ready for writes |
 | [newcomer-reads-a-departed-holders-documents](newcomer-reads-a-departed-holders-documents.md) | A newcomer with a departed holder's id became that holder, and read its documents |
 | [nginx-example-shuns-servers-that-are-back](nginx-example-shuns-servers-that-are-back.md) | The manual's nginx answered 502 while its servers were up |
+| [nginx-spools-and-holds-back-excerpts](nginx-spools-and-holds-back-excerpts.md) | nginx spooled excerpts to its disk, and held back their keep-alives |
+| [no-alert-for-a-server-that-keeps-dying](no-alert-for-a-server-that-keeps-dying.md) | No alert fired for a monitor or follower that kept dying |
 | [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice told of a transfer that was given up |
 | [note-outlives-a-change-settled-elsewhere](note-outlives-a-change-settled-elsewhere.md) | A command reports its earlier run, which was settled from another memory |
 | [notices-after-a-flood-omit-the-new-theft](notices-after-a-flood-omit-the-new-theft.md) | After a flood, a holder's notice left out the theft |
@@ -748,7 +755,9 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [ops-upkeep-fences-through-sick-replica](ops-upkeep-fences-through-sick-replica.md) | An upkeep through a replica with no leader fenced the epoch, and then failed |
 | [order-new-keys-for-all-make-buyers-their-sellers](order-new-keys-for-all-make-buyers-their-sellers.md) | New keys for all organisations make buyers their sellers (open) |
 | [organisation-key-proven-absent](organisation-key-proven-absent.md) | An organisation's key was denied if it came later, or before 0.8.0 |
+| [outage-ends-fetching-ahead](outage-ends-fetching-ahead.md) | A short outage ended a trustee's fetching ahead |
 | [outage-lets-a-hold-part-a-group](outage-lets-a-hold-part-a-group.md) | A hold parted a group if the witnesses paused |
+| [outage-refuses-an-audit](outage-refuses-an-audit.md) | Seven seconds without mirrors spoiled a whole audit |
 | [outlet-export-stays-behind-an-upkeep](outlet-export-stays-behind-an-upkeep.md) | An export stayed behind an upkeep that moved the nodes |
 | [outlet-history-proves-a-given-up-sale-kept](outlet-history-proves-a-given-up-sale-kept.md) | A history proved that a given-up sale was kept |
 | [outlet-lookup-proves-a-set-absent-before-version-7](outlet-lookup-proves-a-set-absent-before-version-7.md) | Before version 7, a lookup proved an existing set absent |
@@ -764,6 +773,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [own-copy-rests-on-one-nodes-word](own-copy-rests-on-one-nodes-word.md) | An audit took one node's word for old entries, and `recover` was slow to end |
 | [own-rpsl-export-calls-for-edits](own-rpsl-export-calls-for-edits.md) | A registry of rows differed from its own RPSL export |
 | [parts-start-over-at-each-leader](parts-start-over-at-each-leader.md) | An upload in parts started over at each leader |
+| [passphrase-in-utf16-locks-a-key](passphrase-in-utf16-locks-a-key.md) | A passphrase's file in UTF-16 locked a key under bytes that nobody could type |
 | [pause-confirmed-before-a-lost-round](pause-confirmed-before-a-lost-round.md) | A pause succeeded, and a sale in a lost round was saved after it |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
 | [pause-lost-with-its-holders](pause-lost-with-its-holders.md) | A pause was lost when three replicas failed |
@@ -904,6 +914,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [recovery-redraft-changes-the-epochs-kind](recovery-redraft-changes-the-epochs-kind.md) | One mirror that went down changed a sound draft of an earlier release |
 | [recovery-redraft-of-a-cut-strands-signatures](recovery-redraft-of-a-cut-strands-signatures.md) | A late answer changed a sound cut that an earlier release had drafted |
 | [recovery-replaced-draft-keeps-the-old-kind](recovery-replaced-draft-keeps-the-old-kind.md) | A draft of 0.7.0 that was replaced anyway kept the epoch of the old kind |
+| [recovery-rerun-forgets-who-reads-version-3](recovery-rerun-forgets-who-reads-version-3.md) | A second run of `recover` dropped every base, and changed the fence's words |
 | [recovery-restart-takes-rival-opening-as-floor](recovery-restart-takes-rival-opening-as-floor.md) | A restarted cosigner takes another record's opening as its floor |
 | [recovery-resumed-audit-wrong-on-documents](recovery-resumed-audit-wrong-on-documents.md) | A resumed audit skipped a new source's documents, and blamed a clean one for an old one's |
 | [recovery-resumed-fence-drops-the-ruling](recovery-resumed-fence-drops-the-ruling.md) | A ruling that was given before the first draft was forgotten on resuming |
@@ -1064,6 +1075,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [sets-advice-deletes-a-hidden-sets-pages](sets-advice-deletes-a-hidden-sets-pages.md) | A refusal told the holder to delete the pages of a list that a thief had hidden |
 | [sets-refused-appointment-takes-a-claimed-holder](sets-refused-appointment-takes-a-claimed-holder.md) | A refused appointment took a member's holder back into custody, and no audit listed it |
 | [sets-rerun-saves-a-list-without-its-pages](sets-rerun-saves-a-list-without-its-pages.md) | A rerun saved a list whose pages were gone, and so ended the whole set |
+| [settings-file-takes-quotes-for-a-path](settings-file-takes-quotes-for-a-path.md) | A settings file's quotes became part of the path |
 | [seven-excepted-large-set-falls-with-its-pages](seven-excepted-large-set-falls-with-its-pages.md) | A large set change that was ruled genuine still fell, with its pages |
 | [seven-jsonl-export-drops-every-set](seven-jsonl-export-drops-every-set.md) | Under version 7 the JSON export had no AS sets |
 | [seven-set-change-in-doubt-at-the-adoption-never-settles](seven-set-change-in-doubt-at-the-adoption-never-settles.md) | A set change that was in doubt at the adoption of version 7 was never settled |
@@ -1143,6 +1155,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [stop-during-read-back-flags-own-keys](stop-during-read-back-flags-own-keys.md) | Stopping `watch` while it reads back flags the holder's own key |
 | [stopping-leader-drops-replies](stopping-leader-drops-replies.md) | A stopping leader left requests with no reply |
 | [stranded-witnesses-give-a-dead-floor](stranded-witnesses-give-a-dead-floor.md) | Stranded witnesses gave a restarting cosigner a floor that nothing would extend |
+| [strangers-starve-the-sweep](strangers-starve-the-sweep.md) | Strangers could keep members from their pasts |
 | [stress-bundle-gets-others-refused](stress-bundle-gets-others-refused.md) | One member's large bundle got other members' small changes refused |
 | [stress-cold-hashes-exhaust-memory](stress-cold-hashes-exhaust-memory.md) | Each request for an old tile's hashes decoded that tile by itself |
 | [stress-filter-queries-have-no-turns](stress-filter-queries-have-no-turns.md) | One address queued minutes of filter queries at a follower |
@@ -1257,6 +1270,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [unreadable-extension-hides-a-saved-round](unreadable-extension-hides-a-saved-round.md) | A liar's unreadable extension hides a saved round from the check and from HeldAgain |
 | [unsaved-deleted-before-documents](unsaved-deleted-before-documents.md) | A recovery deleted its copy of the head's end while it still read it |
 | [unsaved-lines-pass-in-an-epoch-that-escrows](unsaved-lines-pass-in-an-epoch-that-escrows.md) | In an epoch that escrows, a draft could leave out a quorum's answers as unsaved |
+| [untried-changes-are-fetched-a-tile-at-a-time](untried-changes-are-fetched-a-tile-at-a-time.md) | A check fetched the untried changes one tile at a time, with writes stopped |
 | [untried-list-misses-a-revived-change](untried-list-misses-a-revived-change.md) | Agreeing to a listed sale certified a forgery that was in no list |
 | [untried-list-misses-an-order](untried-list-misses-an-order.md) | Two kinds of revived change were missing from the list of untried ones |
 | [upgrade-old-replicas-seal-false-states-under-version-4](upgrade-old-replicas-seal-false-states-under-version-4.md) | Replicas of 0.4.0 served an epoch of version 4 by the rules of version 3 |

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,7 +51,7 @@ func (f *File) path() string { return filepath.Join(f.dir, "head") }
 
 // Load gives the file to parse, unless there is none that this process has not already read or written.
 func (f *File) Load(parse func([]byte) error) error {
-	file, err := os.ReadFile(f.path())
+	file, err := durable.ReadFile(f.path())
 	if errors.Is(err, fs.ErrNotExist) || err == nil && f.last != nil && bytes.Equal(file, f.last) {
 		return nil
 	}
@@ -94,6 +95,9 @@ func (f *File) Changed() bool {
 
 // open returns the head file, to be marked as known. If it cannot, it returns nil, and the next call reads it again.
 func (f *File) open() *heldFile {
+	if runtime.GOOS == "windows" { // where, on some disks, no process could replace it in one step while it is held
+		return nil
+	}
 	file, err := os.Open(f.path())
 	if err != nil {
 		return nil

@@ -6,11 +6,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"meridian.example/cadastre/internal/base/direct"
 )
 
 func dial(address string, timeout time.Duration) (net.Conn, error) {
@@ -49,17 +52,13 @@ func dialCounting(total *atomic.Int64) fasthttp.DialFuncWithTimeout {
 		if err != nil {
 			return nil, err
 		}
-		return countingConn{conn, total}, nil
+		return countingConn{conn, direct.Counted(conn, total)}, nil
 	}
 }
 
 type countingConn struct {
 	net.Conn
-	total *atomic.Int64
+	counted io.Reader
 }
 
-func (c countingConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.total.Add(int64(n))
-	return n, err
-}
+func (c countingConn) Read(p []byte) (int, error) { return c.counted.Read(p) }

@@ -68,7 +68,7 @@ func (n *Node) exchangeOnce(pool *Pool, target string, body []byte, until time.T
 		return err
 	}
 	defer resp.Body.Close()
-	reply, err := io.ReadAll(counted{io.LimitReader(resp.Body, pool.maxReply+1), pool.received})
+	reply, err := io.ReadAll(direct.Counted(io.LimitReader(resp.Body, pool.maxReply+1), pool.received))
 	if err != nil {
 		return err
 	}
@@ -77,15 +77,4 @@ func (n *Node) exchangeOnce(pool *Pool, target string, body []byte, until time.T
 	}
 	n.Claims.note(func(name string) []byte { return []byte(resp.Header.Get(name)) })
 	return readReply(resp.StatusCode, reply, use)
-}
-
-type counted struct {
-	io.Reader
-	total *atomic.Int64
-}
-
-func (c counted) Read(p []byte) (int, error) {
-	n, err := c.Reader.Read(p)
-	c.total.Add(int64(n))
-	return n, err
 }

@@ -1,4 +1,5 @@
-// Package durable is the one owner of fsync and rename.
+// Package durable is the one owner of fsync and rename. On Windows too, a file that
+// it opened can be renamed, replaced or removed while it is open.
 //
 // A failed fsync is fatal. The kernel may already have dropped the dirty pages
 // and marked them clean, so a second fsync can succeed although the data never
@@ -79,13 +80,7 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 }
 
 // SyncDir is the function [SyncDir] under this policy.
-func (flush Policy) SyncDir(dir string) error {
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(flush(d), d.Close())
-}
+func (flush Policy) SyncDir(dir string) error { return syncDir(dir, flush) }
 
 // MkdirAll is the function [MkdirAll] under this policy.
 func (flush Policy) MkdirAll(dir string, perm fs.FileMode) error {
@@ -119,7 +114,7 @@ func (flush Policy) WriteFile(path string, data []byte, perm fs.FileMode) error 
 
 // Rename moves a file or directory whose content is already durable.
 func Rename(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
+	if err := rename(from, to); err != nil {
 		return err
 	}
 	if filepath.Dir(from) != filepath.Dir(to) {
@@ -132,13 +127,16 @@ func Rename(from, to string) error {
 
 // Remove deletes a file durably. A file that is already gone is no error.
 func Remove(path string) error {
-	if err := os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+	if err := remove(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))
 }
+
+// RemoveAll is os.RemoveAll, also for files that are open. It syncs nothing.
+func RemoveAll(path string) error { return removeAll(path) }
 
 // OpenFile opens path for reading and writing. If it creates the file, it
 // makes the name durable.

@@ -31,7 +31,7 @@ type File struct {
 
 // Create starts a file that will replace path. Defer Abort, then call Commit.
 func Create(path string, perm fs.FileMode) (*File, error) {
-	tmp, err := os.CreateTemp(filepath.Dir(path), tempPatternOf(path))
+	tmp, err := createTemp(filepath.Dir(path), tempPatternOf(path), perm)
 	if err != nil {
 		// The temporary name would mean nothing to whoever chose path.
 		return nil, &fs.PathError{Op: "create", Path: path, Err: cmp.Or(errors.Unwrap(err), err)}
@@ -40,6 +40,22 @@ func Create(path string, perm fs.FileMode) (*File, error) {
 	if err := tmp.Chmod(perm); err != nil {
 		f.Abort()
 		return nil, err
+	}
+	return f, nil
+}
+
+// CreatePrivate makes a file in dir, under a temporary name, that only its owner can read.
+func CreatePrivate(dir string) (*os.File, error) { return createTemp(dir, tempPattern, 0o600) }
+
+// CreateUnnamed makes a private file on dir's disk that takes no room once it is closed, even by a crash.
+func CreateUnnamed(dir string) (*os.File, error) {
+	// The name is not one of tempPattern, since RemoveTemps may be running.
+	f, err := createTemp(cmp.Or(dir, os.TempDir()), ".unnamed-*", 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(f.Name()); err != nil {
+		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
 }
@@ -58,7 +74,7 @@ func (f *File) rename(flush Policy) error {
 	if err := errors.Join(flush(f.File), f.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), f.path); err != nil {
+	if err := rename(f.Name(), f.path); err != nil {
 		return err
 	}
 	f.done = true
@@ -109,7 +125,7 @@ func removeMatches(dir, pattern string) error {
 	}
 	for _, f := range files {
 		if ok, _ := filepath.Match(pattern, f.Name()); ok {
-			if err := os.RemoveAll(filepath.Join(dir, f.Name())); err != nil {
+			if err := removeAll(filepath.Join(dir, f.Name())); err != nil {
 				return err
 			}
 		}
@@ -131,7 +147,7 @@ func DropCachedIn(dir string) {
 // OpenRegular opens a file on a suspect disk for reading. It refuses pipes
 // and devices, which could block or never end.
 func OpenRegular(path string) (*os.File, fs.FileInfo, error) {
-	f, err := os.OpenFile(path, os.O_RDONLY|nonblocking, 0)
+	f, err := open(path, os.O_RDONLY|nonblocking)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -168,6 +184,7 @@ func CopyAtMost(from, to string, limit int64) error {
 	if err := copyData(dst.File, src, info.Size()); err != nil {
 		return err
 	}
+	_ = src.Close() // It may be the file that is replaced, for which Windows would wait.
 	return dst.Commit()
 }
 
@@ -227,12 +244,12 @@ func linkOver(from, to string) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
+	defer func() { _ = removeAll(dir) }() // RemoveTemps collects what this misses.
 	tmp := filepath.Join(dir, "link")
 	if err := os.Link(from, tmp); err != nil {
 		return err
 	}
-	return os.Rename(tmp, to)
+	return rename(tmp, to)
 }
 
 func stat(path string) fs.FileInfo {
@@ -241,14 +258,14 @@ func stat(path string) fs.FileInfo {
 }
 
 // shared reports whether a file is a symbolic link, or has other hard links.
-func shared(info fs.FileInfo) bool {
-	return info.Mode()&fs.ModeSymlink != 0 || hasOtherLinks(info)
+func shared(path string, info fs.FileInfo) bool {
+	return info.Mode()&fs.ModeSymlink != 0 || hasOtherLinks(path, info)
 }
 
 // Unshare gives path its own storage, so that it can be changed in place.
 func Unshare(path string) error {
 	info, err := os.Lstat(path)
-	if err != nil || !shared(info) {
+	if err != nil || !shared(path, info) {
 		return err
 	}
 	return Copy(path, path)

@@ -13,7 +13,7 @@ var ErrLocked = errors.New("another process is using that directory; stop it fir
 // Lock keeps other processes from locking dir until the result is closed or
 // this process ends. It writes nothing. In a browser, each tab is a process.
 func Lock(dir string) (io.Closer, error) {
-	d, err := os.Open(dir)
+	d, err := open(dir, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -23,7 +23,7 @@ func Lock(dir string) (io.Closer, error) {
 // LockFile waits for the lock on a file, which it creates if need be. It is for
 // work of a moment. The file stays, since others may already be waiting on it.
 func LockFile(path string) (io.Closer, error) {
-	f, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o644)
+	f, err := open(path, os.O_RDONLY|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}

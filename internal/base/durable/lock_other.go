@@ -1,4 +1,4 @@
-//go:build !unix && !js
+//go:build !unix && !windows && !js
 
 package durable
 
@@ -9,5 +9,5 @@ import (
 )
 
 func lockOpen(*os.File, bool) (unlock func(), err error) {
-	return nil, fmt.Errorf("%w on this system: use the registry's page, or Unix", errors.ErrUnsupported)
+	return nil, fmt.Errorf("%w on this system: use the registry's page", errors.ErrUnsupported)
 }

@@ -69,7 +69,7 @@ func (r *Reserve) clear() error {
 	if err := SyncDir(filepath.Dir(r.path)); err != nil {
 		return err
 	}
-	if info := stat(r.name()); info != nil && hasOtherLinks(info) { // Other hard links keep their content.
+	if info := stat(r.name()); info != nil && hasOtherLinks(r.name(), info) { // Other hard links keep their content.
 		return Remove(r.name())
 	}
 	f, err := os.OpenFile(r.name(), os.O_WRONLY|os.O_CREATE, r.perm)

@@ -8,4 +8,4 @@ func setAside(*os.File, int64, int64) error { return nil }
 
 func zeroInPlace(*os.File, int64) bool { return false }
 
-func swap(next, path string) error { return os.Rename(next, path) }
+func swap(next, path string) error { return rename(next, path) }

@@ -58,10 +58,13 @@ func paceFrom(from uint64, count *int) (done func()) {
 }
 
 // Live is the bytes that the last collection found in use.
-func Live() uint64 {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	return live[0].Value.Uint64()
+func Live() uint64 { return read("/gc/heap/live:bytes") }
+
+// read returns one of the runtime's metrics.
+func read(name string) uint64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
 // awaitLiveHeap reports whether a collection found size bytes in use before ctx ended.

@@ -32,8 +32,19 @@ func TestFrugalLeavesThePaceAsItFoundIt(t *testing.T) {
 
 func TestALargeStateGetsHalfAGibibyteOfHeadroom(t *testing.T) {
 	for live, want := range map[uint64]int{0: 100, 64 << 20: 50, 128 << 20: 30, 1 << 30: 30, 2 << 30: 25, 5 << 30: 10, 8 << 30: 6, 40 << 30: 5} {
-		if got := servingPace(live); got != want {
+		if got := servingPace(live, 0); got != want {
 			t.Errorf("a heap of %d bytes may grow by %d%%, and not %d%%", live, got, want)
+		}
+	}
+}
+
+func TestManyStacksEarnHeadroomUpToTheSameLimit(t *testing.T) {
+	for _, c := range []struct {
+		live, stacks uint64
+		want         int
+	}{{128 << 20, 256 << 10, 30}, {128 << 20, 4 << 20, 150}, {64 << 20, 1 << 30, 400}, {1 << 30, 1 << 30, 50}, {5 << 30, 1 << 30, 10}} {
+		if got := servingPace(c.live, c.stacks); got != c.want {
+			t.Errorf("a heap of %d bytes with %d of stacks may grow by %d%%, and not %d%%", c.live, c.stacks, got, c.want)
 		}
 	}
 }

@@ -12,6 +12,10 @@ const (
 	leastHeadroom, mostHeadroom  = 32 << 20, 512 << 20
 )
 
+// Stacks are slow to mark, and a leader has some for each witness. So each of their
+// bytes earns headroomPerStackByte, up to mostHeadroom. See journal/thousand-witnesses.md.
+const headroomPerStackByte, mostPercent = 48, 400
+
 // Serving paces the collector for the rest of a process whose heap is mostly a state. The default would
 // double that heap, though its packs have no pointers and are quick to mark. GOGC overrides it.
 func Serving() {
@@ -22,7 +26,7 @@ func Serving() {
 	go func() {
 		last := servingPercent
 		for range time.Tick(time.Second) {
-			if percent := servingPace(Live()); percent != last {
+			if percent := servingPace(Live(), read("/gc/scan/stack:bytes")); percent != last {
 				last = percent
 				setPace(percent)
 			}
@@ -30,8 +34,10 @@ func Serving() {
 	}()
 }
 
-func servingPace(live uint64) (percent int) {
-	// A small state leaves mostly connections and their stacks, which are slow to mark.
-	small := min(100, 100*leastHeadroom/max(live, 1))
-	return int(max(small, min(servingPercent, max(leastPercent, 100*mostHeadroom/max(live, 1)))))
+func servingPace(live, stacks uint64) (percent int) {
+	share := func(headroom uint64) uint64 { return 100 * headroom / max(live, 1) }
+	forState := min(servingPercent, max(leastPercent, share(mostHeadroom)))
+	forSmallState := min(100, share(leastHeadroom))
+	forStacks := min(mostPercent, share(min(mostHeadroom, headroomPerStackByte*stacks)))
+	return int(max(forState, forSmallState, forStacks))
 }

@@ -18,10 +18,13 @@ func Limit() uint64 {
 // FitCores has the process use no more cores than its memory allows, from now on. Each core that
 // builds or hashes a state has megabytes in hand, and many of them outrun the collector.
 func FitCores() {
-	if cores := coresFor(Allowed()); cores < runtime.GOMAXPROCS(0) {
+	if cores := MostCores(); cores < runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(cores)
 	}
 }
+
+// MostCores is the limit that FitCores sets.
+func MostCores() int { return coresFor(Allowed()) }
 
 func coresFor(allowed uint64) int { return int(min(max(2, allowed/(128<<20)), 1<<16)) }
 

@@ -2,10 +2,15 @@
 
 package memory
 
-import "math"
+import (
+	"cmp"
+	"math"
 
-// ofMachine is a modest guess.
-func ofMachine() uint64 { return 8 << 30 }
+	system "github.com/pbnjay/memory"
+)
+
+// ofMachine makes a modest guess where the system does not say, as in a browser.
+func ofMachine() uint64 { return cmp.Or(system.TotalMemory(), 8<<30) }
 
 func ofGroup() uint64 { return math.MaxUint64 }
 

@@ -37,11 +37,7 @@ func repace(change func()) {
 	}
 }
 
-func pace() int {
-	percent := []metrics.Sample{{Name: "/gc/gogc:percent"}}
-	metrics.Read(percent)
-	return int(int32(percent[0].Value.Uint64()))
-}
+func pace() int { return int(int32(read("/gc/gogc:percent"))) }
 
 func setPace(percent int) { repace(func() { pacing.usual = percent }) }
 

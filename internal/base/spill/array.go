@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"unsafe"
+
+	"meridian.example/cadastre/internal/base/durable"
 )
 
 const (
@@ -76,7 +78,7 @@ func (p *page[T]) bytes() []byte {
 
 func (a *Array[T]) write(p *page[T]) (err error) {
 	if a.file == nil {
-		a.file, err = createUnnamed(a.dir)
+		a.file, err = durable.CreateUnnamed(a.dir)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+
+	"meridian.example/cadastre/internal/base/durable"
 )
 
 // Bytes keeps pieces of bytes, which are read again at random. Any number of goroutines may use it.
@@ -32,7 +34,7 @@ const (
 func NewBytes(dir string, room int64) *Bytes {
 	s := &Bytes{room: room}
 	for n := range s.files {
-		s.files[n] = sync.OnceValues(func() (*os.File, error) { return createUnnamed(dir) })
+		s.files[n] = sync.OnceValues(func() (*os.File, error) { return durable.CreateUnnamed(dir) })
 	}
 	return s
 }

@@ -95,7 +95,7 @@ func (t *List) Add(key uint64, record []byte) {
 
 func (t *List) flush() (err error) {
 	if t.file == nil {
-		t.file, err = createUnnamed(t.dir)
+		t.file, err = durable.CreateUnnamed(t.dir)
 		if err != nil {
 			return err
 		}
@@ -106,17 +106,6 @@ func (t *List) flush() (err error) {
 	t.written += int64(len(t.tail))
 	t.tail = t.tail[:0]
 	return nil
-}
-
-func createUnnamed(dir string) (*os.File, error) {
-	file, err := os.CreateTemp(dir, ".spill-*")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 // Discard empties the list and frees its disk now, as garbage collection would later.

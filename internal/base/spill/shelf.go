@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"os"
 	"sync"
+
+	"meridian.example/cadastre/internal/base/durable"
 )
 
 // A Shelf keeps pieces of bytes on disk until they are taken back, and then uses their space
@@ -35,7 +37,7 @@ func (s Slot) Size() int { return s.size }
 
 // NewShelf returns one that makes its file in dir when it is first needed, as New does.
 func NewShelf(dir string) *Shelf {
-	return &Shelf{file: sync.OnceValues(func() (*os.File, error) { return createUnnamed(dir) }), free: map[int][]int64{}}
+	return &Shelf{file: sync.OnceValues(func() (*os.File, error) { return durable.CreateUnnamed(dir) }), free: map[int][]int64{}}
 }
 
 // Put writes a piece.

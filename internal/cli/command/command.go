@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -93,6 +94,17 @@ func Require(cmd *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
+}
+
+// OnlyOnLinux has cmd refuse on other systems. It is for those that write a node's data, which only there is tested against crashes and full disks.
+func OnlyOnLinux(cmd *cobra.Command) *cobra.Command {
+	if runtime.GOOS != "linux" {
+		cmd.Hidden, cmd.DisableFlagParsing = true, true
+		cmd.Args = func(cmd *cobra.Command, _ []string) error {
+			return fmt.Errorf("%s runs only on Linux: this build is for trustees and members", cmd.Name())
+		}
+	}
+	return cmd
 }
 
 // Group returns a command that only holds others.

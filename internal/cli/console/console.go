@@ -33,6 +33,7 @@ type Console struct {
 	w  io.Writer
 	// terminal is w, if that is one.
 	terminal *os.File
+	redraws  bool
 	bar      string
 	// stepBegan and reportDue time the plain lines that stand in for the bar.
 	stepBegan, reportDue time.Time
@@ -43,7 +44,8 @@ type Console struct {
 
 // New returns the console of a command's streams.
 func New(in io.Reader, w io.Writer) *Console {
-	return &Console{keyboard: newKeyboard(in), w: w, terminal: asTerminal(w)}
+	terminal := asTerminal(w)
+	return &Console{keyboard: newKeyboard(in), w: w, terminal: terminal, redraws: terminal != nil && canRedraw(terminal)}
 }
 
 func asTerminal(stream any) *os.File {
@@ -86,7 +88,7 @@ func (c *Console) Show(r progress.Reading) {
 		c.drawBar("")
 		c.stepBegan = time.Time{}
 	case c.asking:
-	case c.terminal != nil:
+	case c.redraws:
 		width, _, _ := term.GetSize(int(c.terminal.Fd())) // 0 if it is not known
 		c.drawBar(formatBar(r, width))
 	case c.stepBegan.IsZero():

@@ -13,6 +13,7 @@ import (
 	"github.com/creack/pty"
 
 	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func ask(t *testing.T, c *Console, question string) *Question {
@@ -28,7 +29,7 @@ func ask(t *testing.T, c *Console, question string) *Question {
 func onTerminal(t *testing.T) (*Console, func(string)) {
 	person, program, err := pty.Open()
 	if err != nil {
-		t.Skip("no terminal can be made:", err)
+		testenv.Lacks(t, "no terminal can be made: %v", err)
 	}
 	t.Cleanup(func() { _, _ = person.Close(), program.Close() })
 	screen := bufio.NewReader(person)

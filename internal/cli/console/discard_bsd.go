@@ -1,8 +1,10 @@
-//go:build !linux
+//go:build unix && !linux
 
 package console
 
 import "golang.org/x/sys/unix"
 
 // discardTyped is tcflush(fd, TCIFLUSH), which also drops a line that has not been ended.
-func discardTyped(fd int) error { return unix.IoctlSetPointerInt(fd, unix.TIOCFLUSH, unix.TCIFLUSH) }
+func discardTyped(fd uintptr) error {
+	return unix.IoctlSetPointerInt(int(fd), unix.TIOCFLUSH, unix.TCIFLUSH)
+}

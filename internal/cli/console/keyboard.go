@@ -2,14 +2,11 @@ package console
 
 import (
 	"bufio"
-	"errors"
 	"io"
 	"os"
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A keyboard gives one line for each question.
@@ -54,37 +51,30 @@ const (
 )
 
 func (k terminalKeys) nextLine() (<-chan string, func(), error) {
-	fd := int(k.file.Fd())
-	if err := discardTyped(fd); err != nil {
+	if err := discardTyped(k.file.Fd()); err != nil {
 		return nil, nil, err
 	}
 	line, stop := make(chan string, 1), make(chan struct{})
 	var reading sync.WaitGroup
 	reading.Go(func() {
-		for !hasLine(fd) {
+		for typing := newLineReader(k.file); ; {
+			switch typed, ended, err := typing.poll(); {
+			case err != nil:
+				close(line)
+				return
+			case ended:
+				line <- strings.TrimSpace(typed)
+				return
+			}
 			select {
 			case <-stop:
 				return
 			default:
 			}
 		}
-		typed := make([]byte, longestLine)
-		if n, _ := k.file.Read(typed); n > 0 {
-			line <- strings.TrimSpace(string(typed[:n]))
-		} else {
-			close(line)
-		}
 	})
 	return line, sync.OnceFunc(func() {
 		close(stop)
 		reading.Wait()
 	}), nil
-}
-
-// hasLine waits a moment for a line, or for a failure that a read will meet too.
-func hasLine(fd int) bool {
-	var readable unix.FdSet
-	readable.Set(fd)
-	n, err := unix.Select(fd+1, &readable, nil, nil, new(unix.NsecToTimeval(lookForStop.Nanoseconds())))
-	return n > 0 || err != nil && !errors.Is(err, unix.EINTR)
 }

@@ -58,9 +58,21 @@ func ReadConfig(flags *pflag.FlagSet, path string) error {
 		if seen[name] = true; given[name] {
 			return nil
 		}
+		if err := checkLiteral(name, value); err != nil {
+			return err
+		}
 		if takes, _ := pflag.UnquoteUsage(f); (takes == "file" || takes == "directory") && !filepath.IsAbs(value) && !strings.Contains(value, "://") {
 			value = filepath.Join(filepath.Dir(path), value)
 		}
 		return flags.Set(name, value)
 	})
+}
+
+// checkLiteral refuses the syntax of shells and of other formats. As part of a path,
+// it would start a server on a new, empty directory.
+func checkLiteral(name, value string) error {
+	if strings.IndexAny(value, `="'“‘~$`) == 0 || strings.HasSuffix(value, ` \`) || strings.HasSuffix(value, ";") || strings.Contains(value, " --") {
+		return fmt.Errorf("%s would be %.80q, letter for letter: write one setting on a line, with no quotes, =, ;, ~ or variable. A path that is really so named can be given as a flag", name, value)
+	}
+	return nil
 }

@@ -60,7 +60,7 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *ruling.Draft,
 	}
 	a := &audit.Auditor{Setup: audit.Setup{
 		Chain: chain, Dir: f.dir, Scan: f.scan, Sources: provenlog.Sources{Locations: withFollowersLog(f.dir, f.sources), SkipMirrors: f.skipMirrors},
-		Client: cosign.NewClient(nil), Log: progress.New(cmd.ErrOrStderr()),
+		Client: cosign.NewCommandClient(), Log: progress.New(cmd.ErrOrStderr()),
 	}}
 	a.Irregular = findings.Decision(f.irregular)
 	if err := a.Irregular.Check(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
@@ -127,14 +128,11 @@ func (f *explainFlags) namedHolders(c explain.Case, s *state.State) (holders []e
 // writeActsJSON writes one object, however long its list is. The list waits in a
 // temporary file, so that a failure half way leaves no half of an object.
 func writeActsJSON(out io.Writer, search keySearch) error {
-	list, err := os.CreateTemp("", "cadastre-explain-")
+	list, err := durable.CreateUnnamed(os.TempDir())
 	if err != nil {
 		return err
 	}
 	defer list.Close()
-	if err := os.Remove(list.Name()); err != nil {
-		return err
-	}
 	w := bufio.NewWriterSize(list, 1<<16)
 	separator := ""
 	acts, err := search(func(act *explain.Act) error {

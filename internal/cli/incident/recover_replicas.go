@@ -8,10 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"meridian.example/cadastre/internal/base/direct"
-	"meridian.example/cadastre/internal/base/wordfile"
+	"meridian.example/cadastre/internal/cli/node"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -23,24 +22,15 @@ import (
 const firstPeerPort = 7000
 
 // A replicaConfig is the settings file of a replica, which a recovery overrides only in keys, peers and directories.
-type replicaConfig struct {
-	path     string
-	settings map[string]string
-}
+type replicaConfig struct{ path, peerPort string }
 
+// readReplicaConfig refuses now what the replica would refuse while writes are stopped.
 func readReplicaConfig(path string) (replicaConfig, error) {
-	c := replicaConfig{path, map[string]string{}}
-	err := wordfile.Read(path, func(name string, words []string) error {
-		c.settings[name] = strings.Join(words, " ")
-		return nil
-	})
-	if _, _, bad := net.SplitHostPort(c.settings["peer-listen"]); err == nil && (bad != nil || c.settings["listen"] == "") {
-		err = fmt.Errorf("%s is no replica's: it needs listen and peer-listen, each with a port", path)
-	}
+	port, err := node.PeerPortIn(path)
 	if err != nil {
-		return c, fmt.Errorf("--replica-config: %w", err)
+		return replicaConfig{}, fmt.Errorf("--replica-config: %w", err)
 	}
-	return c, nil
+	return replicaConfig{path, port}, nil
 }
 
 // configsFor returns one for each of so many replicas, or none.
@@ -99,7 +89,7 @@ func (f *recoverFlags) replicaCommands(record *trust.Record, moved trust.Address
 		peerPort := strconv.Itoa(firstPeerPort + onHost[u.Hostname()])
 		onHost[u.Hostname()]++
 		if configs != nil {
-			_, peerPort, _ = net.SplitHostPort(configs[i].settings["peer-listen"]) // It has been checked.
+			peerPort = configs[i].peerPort
 			own[i] = append(own[i], "--config", configs[i].path)
 		} else {
 			own[i] = append(own[i], guessedPorts(u, peerPort)...)

@@ -103,7 +103,7 @@ func readRepeat(d *drafting) (*notice.Notice, *notice.Repeat, error) {
 	}
 	n, err := notice.Verify(d.Client.Chain(), file)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", d.args[0], err)
+		return nil, nil, input.BlameFile(d.args[0], file, err)
 	}
 	repeat, err := n.Again(index)
 	return n, repeat, err

@@ -5,14 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/trust"
 )
@@ -34,16 +33,16 @@ func isInReach(cmd *cobra.Command, c *client.Client) bool {
 func openToSign(cmd *cobra.Command, flags flagset.Client) (c *client.Client, done func(), err error) {
 	c, err = flags.Open(cmd)
 	_, homeless := os.UserHomeDir()
-	if err == nil || homeless == nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+	if err == nil || homeless == nil && !durable.IsReadOnly(err) {
 		return c, func() { c.Close() }, err
 	}
 	if flags.Options.Dir, err = os.MkdirTemp("", "cadastre-memory-"); err != nil {
 		return nil, nil, err
 	}
 	if c, err = flags.Open(cmd); err != nil {
-		return nil, nil, errors.Join(err, os.RemoveAll(flags.Options.Dir))
+		return nil, nil, errors.Join(err, durable.RemoveAll(flags.Options.Dir))
 	}
-	return c, func() { c.Close(); _ = os.RemoveAll(flags.Options.Dir) }, nil
+	return c, func() { c.Close(); _ = durable.RemoveAll(flags.Options.Dir) }, nil
 }
 
 // reviewToSign describes changes with their proven losses, or failing that with the drafter's notes. C may be nil.

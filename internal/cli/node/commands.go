@@ -4,6 +4,7 @@ package node
 import (
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 )
 
@@ -12,6 +13,7 @@ func Commands() []*cobra.Command {
 	servers := []*cobra.Command{followCommand(), mirrorCommand(), replicaCommand(), witnessCommand(), workerCommand()}
 	for _, cmd := range servers {
 		flagset.AddConfig(cmd)
+		command.OnlyOnLinux(cmd)
 	}
 	return servers
 }

@@ -2,10 +2,13 @@ package node
 
 import (
 	"errors"
+	"fmt"
+	"net"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/cli/command"
+	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/delivery"
@@ -80,6 +83,19 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 	f.public.add(cmd)
 	command.Require(cmd, "trust", "dir", "log-key", "key", "peer", "listen", "peer-listen")
 	return cmd
+}
+
+// PeerPortIn reads a replica's settings file as the replica would, and returns the port on which it hears the others.
+func PeerPortIn(path string) (string, error) {
+	flags := replicaCommand().Flags()
+	if err := flagset.ReadConfig(flags, path); err != nil {
+		return "", err
+	}
+	_, port, err := net.SplitHostPort(flags.Lookup("peer-listen").Value.String())
+	if err != nil || !flags.Changed("listen") {
+		return "", fmt.Errorf("%s is no replica's: it needs listen and peer-listen, each with a port", path)
+	}
+	return port, nil
 }
 
 func (f *replicaFlags) config() (cfg replica.Config, err error) {

@@ -1,13 +1,17 @@
 package node
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,12 +30,29 @@ func (f *tlsFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.keyFile, "tls-key", "", "PEM key `file` for --tls-cert")
 }
 
+// load puts the files' certificate into use. One that clients would refuse replaces no other.
 func (f *tlsFlags) load() error {
-	cert, err := tls.LoadX509KeyPair(f.certFile, f.keyFile)
+	chain, chainErr := os.ReadFile(f.certFile)
+	key, keyErr := os.ReadFile(f.keyFile)
+	cert, err := tls.X509KeyPair(chain, key)
+	if err = cmp.Or(chainErr, keyErr, err); err == nil && f.current.Load() != nil {
+		err = checkRenewal(chain, &cert)
+	}
 	if err != nil {
 		return fmt.Errorf("--tls-cert and --tls-key: %w", err)
 	}
 	f.current.Store(&cert)
+	return nil
+}
+
+// checkRenewal finds what crypto/tls lets pass: it skips a block that is cut short, and reads no date.
+func checkRenewal(chain []byte, cert *tls.Certificate) error {
+	if begun := bytes.Count(chain, []byte("-----BEGIN CERTIFICATE-----")); begun > len(cert.Certificate) {
+		return fmt.Errorf("only %d of the file's %d certificates are whole", len(cert.Certificate), begun)
+	}
+	if end := cert.Leaf.NotAfter; time.Now().After(end) {
+		return fmt.Errorf("the certificate expired at %s", end.Format(time.RFC3339))
+	}
 	return nil
 }
 

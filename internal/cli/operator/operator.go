@@ -20,7 +20,7 @@ import (
 
 func operatorGroup() *cobra.Command {
 	return command.Group("operator", "Inspect, pause, hold, replace and reconfigure running replicas",
-		reportCommand(), metricsCommand(), profileCommand(), pauseCommand(), resumeCommand(), holdCommand(), releaseCommand(), replaceCommand(), upkeepCommand())
+		reportCommand(), metricsCommand(), profileCommand(), pauseCommand(), resumeCommand(), holdCommand(), releaseCommand(), replaceCommand(), command.OnlyOnLinux(upkeepCommand()))
 }
 
 const operatorTimeout = 2 * time.Minute

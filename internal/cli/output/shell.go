@@ -2,6 +2,7 @@ package output
 
 import (
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -9,14 +10,34 @@ import (
 	"github.com/spf13/pflag"
 )
 
-var plainWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
-
-// QuoteWord makes text one word for a POSIX shell.
+// QuoteWord makes text one word for this system's shell.
 func QuoteWord(text string) string {
+	if runtime.GOOS == "windows" {
+		return quoteForWindows(text)
+	}
 	if plainWord.MatchString(text) {
 		return text
 	}
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+var (
+	plainWord        = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+	plainWindowsWord = regexp.MustCompile(`^(--[\w-]+|[\w./\\][\w@+=:./\\-]*)$`)
+	// Within double quotes, PowerShell or cmd.exe would act on these. PowerShell takes curly quotes for straight ones.
+	activeInDoubleQuotes = regexp.MustCompile("[$`%!\"“”„\r\n]|\\\\$")
+	singleQuote          = regexp.MustCompile(`['‘’‚‛]`)
+)
+
+// quoteForWindows suits both PowerShell and cmd.exe where it can, and otherwise PowerShell.
+func quoteForWindows(text string) string {
+	switch {
+	case plainWindowsWord.MatchString(text):
+		return text
+	case !activeInDoubleQuotes.MatchString(text):
+		return `"` + text + `"`
+	}
+	return "'" + singleQuote.ReplaceAllString(text, "$0$0") + "'"
 }
 
 func CommandLine(words ...string) string {

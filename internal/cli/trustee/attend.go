@@ -97,7 +97,7 @@ func (f *attendFlags) attend(cmd *cobra.Command, s *session, later *trust.Chain)
 		return nil, err
 	}
 	a := &f.auditor
-	a.Chain, a.IsEndWatched, f.isPosted = cmp.Or(later, a.Chain), true, true
+	a.Chain, f.isPosted = cmp.Or(later, a.Chain), true
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
 	if err := f.learn(ctx); err != nil {

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/incident/attendance"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/publishing"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/receipt"
@@ -206,7 +207,11 @@ func (c *checker) forCheck() *checkFlags {
 func (c *checker) vouch(ctx context.Context, record *trust.Record, v *verdict) {
 	c.start(ctx, "vouch", func(ctx, _ context.Context) {
 		f := c.forCheck()
-		if !f.hasBases(ctx, c.chain, record) {
+		mirrors := publishing.Mirrors{Chain: c.chain, Skip: f.auditor.Sources.SkipMirrors}
+		if v != nil && v.decision != nil {
+			mirrors.Unheard = v.decision.Audit.Heard.Unheard(c.chain.Current().Config.Mirrors)
+		}
+		if !f.hasBases(ctx, mirrors, record) {
 			return
 		}
 		if v == nil {

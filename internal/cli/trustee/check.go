@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
@@ -125,6 +126,10 @@ func (f *checkFlags) read(cmd *cobra.Command, path string) (err error) {
 	if err != nil {
 		return err
 	}
+	// With no record in hand to name the epoch, it gets ready in the newest, which only a slow node may know.
+	a := &f.auditor
+	a.IsPrompt = !f.wait || checkArrived(path, a.Chain.Current().Number) == nil
+	defer func() { a.IsPrompt = true }()
 	return f.learn(cmd.Context())
 }
 
@@ -143,7 +148,8 @@ func (f *checkFlags) readEvidence(cmd *cobra.Command, log *progress.Log) (err er
 	if err := errors.Join(f.receipts.Read(a.Chain, &a.Sources), a.Sources.Check(), saved.CheckDir(a.Dir, a.Chain.ID()), refuseOperatorsDir(a.Dir)); err != nil {
 		return err
 	}
-	a.Client, a.Log, a.Purpose = cosign.NewClient(nil), log, audit.ForTrustee
+	// Whether a record follows from the log depends on no later epoch, so none is waited for: see untilRival.
+	a.Client, a.Log, a.Purpose, a.IsPrompt = cosign.NewCommandClient(), log, audit.ForTrustee, true
 	if !f.fromStart {
 		a.Bases = new(coldstart.Finder)
 	}
@@ -172,7 +178,7 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) (err error) {
 		if a.Dir, err = os.MkdirTemp("", "cadastre-check-"); err != nil {
 			return err
 		}
-		defer os.RemoveAll(a.Dir)
+		defer func(dir string) { _ = durable.RemoveAll(dir) }(a.Dir) // It only takes room.
 	}
 	lock, err := recovery.ClaimDir(a)
 	if err != nil {
@@ -187,13 +193,22 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) (err error) {
 		}
 	}
 	newest := a.Chain
-	review, d, err := f.decide(cmd, path)
+	record, err := readRecovery(path)
+	if err != nil {
+		return err
+	}
+	f.learnUpTo(cmd.Context(), record.Epoch-1)
+	ctx, stop := untilRival(cmd.Context(), a, record)
+	defer stop()
+	cmd.SetContext(ctx)
+	defer func() { err = blameRival(ctx, err) }()
+	review, d, err := f.decide(cmd, record, path)
 	if err != nil {
 		return err
 	}
 	defer func() {
 		if err == nil {
-			f.vouchForHead(cmd.Context(), cmd, newest, d.Audit, review.Statement.(*trust.Record), kept)
+			f.vouchForHead(ctx, cmd, newest, d.Audit, record, kept)
 		}
 	}()
 	if !kept {
@@ -220,17 +235,9 @@ func (f *checkFlags) keepProgress(standby *recheck.Standby, d *recheck.Decision,
 	}
 }
 
-// decide recomputes the record in path.
-func (f *checkFlags) decide(cmd *cobra.Command, path string) (*ceremony.Review, *recheck.Decision, error) {
-	a := &f.auditor
-	record, err := readRecovery(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	if f.wait && a.Chain.Epoch(record.Epoch-1) == nil {
-		a.Learn(cmd.Context())
-	}
-	review, err := recheck.Review(a, record)
+// decide recomputes the record that was read from path.
+func (f *checkFlags) decide(cmd *cobra.Command, record *trust.Record, path string) (*ceremony.Review, *recheck.Decision, error) {
+	review, err := recheck.Review(&f.auditor, record)
 	if err == nil && f.signing.key != "" {
 		_, err = f.signing.prepare(cmd, review, path)
 	}
@@ -240,8 +247,21 @@ func (f *checkFlags) decide(cmd *cobra.Command, path string) (*ceremony.Review, 
 	d, err := f.recompute(cmd.Context(), review)
 	if err == nil {
 		f.compareRuling(cmd.Context(), d, record)
+		err = cmd.Context().Err() // With --yes no question would heed it.
 	}
 	return review, d, err
+}
+
+// learnUpTo looks for the epoch that a record closes, if that is unknown. Only a slow node may have it.
+func (f *checkFlags) learnUpTo(ctx context.Context, epoch uint64) {
+	a := &f.auditor
+	if f.wait && a.Chain.Epoch(epoch) == nil {
+		a.Learn(ctx)
+	}
+	if a.Chain.Epoch(epoch) == nil {
+		a.IsPrompt = false
+		a.Learn(ctx)
+	}
 }
 
 // recompute decides on a recovery's record that has passed recheck.Review, and notes the outcome beside the ledger.

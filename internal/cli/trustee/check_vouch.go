@@ -34,10 +34,11 @@ func (f *checkFlags) vouchForHead(ctx context.Context, cmd *cobra.Command, newes
 	if newest.Epoch(record.Epoch-1) == nil { // It learned of that epoch only with the record.
 		newest = a.Chain
 	}
-	if newest.Current().Number > record.Epoch || f.signing.key == "" && !dirIsKept || !f.hasBases(ctx, newest, record) {
+	mirrors := publishing.Mirrors{Chain: newest, Skip: a.Sources.SkipMirrors, Unheard: r.Heard.Unheard(a.Chain.Current().Config.Mirrors)}
+	if newest.Current().Number > record.Epoch || f.signing.key == "" && !dirIsKept || !f.hasBases(ctx, mirrors, record) {
 		return
 	}
-	if err := f.signHead(ctx, newest, r, record); err != nil && ctx.Err() == nil {
+	if err := f.signHead(ctx, mirrors, r, record); err != nil && ctx.Err() == nil {
 		next := "A sitting in the new epoch makes up for it"
 		if dirIsKept && !errors.Is(err, sitting.ErrLeftOut) {
 			next = "Once the epoch is open, run " + publishCommand(cmd, a.Dir) + ", or sit"
@@ -48,7 +49,7 @@ func (f *checkFlags) vouchForHead(ctx context.Context, cmd *cobra.Command, newes
 
 // hasBases reports whether the trustees have taken up bases. The first vouched base makes the next record
 // one of version 3, which earlier releases cannot read, so only sittings may bring that about.
-func (f *checkFlags) hasBases(ctx context.Context, newest *trust.Chain, record *trust.Record) bool {
+func (f *checkFlags) hasBases(ctx context.Context, mirrors publishing.Mirrors, record *trust.Record) bool {
 	a := &f.auditor
 	if record.Version() >= 3 || a.Bases.KnowsAny() {
 		return true
@@ -56,11 +57,11 @@ func (f *checkFlags) hasBases(ctx context.Context, newest *trust.Chain, record *
 	// A check from its own progress, or from entry 0, has not asked.
 	ctx, cancel := context.WithTimeout(ctx, scriptWaits)
 	defer cancel()
-	vouches, _ := publishing.Mirrors{Chain: newest, Skip: a.Sources.SkipMirrors}.Vouches(ctx) // Those that answered will do.
-	return len(basekeep.Vouched(newest, vouches)) > 0
+	vouches, _ := mirrors.Vouches(ctx) // Those that answered will do.
+	return len(basekeep.Vouched(mirrors.Chain, vouches)) > 0
 }
 
-func (f *checkFlags) signHead(ctx context.Context, newest *trust.Chain, r *audit.Result, record *trust.Record) error {
+func (f *checkFlags) signHead(ctx context.Context, mirrors publishing.Mirrors, r *audit.Result, record *trust.Record) error {
 	a := &f.auditor
 	v, err := sitting.AtRecovery(ctx, a, r, record)
 	if v == nil {
@@ -82,7 +83,6 @@ func (f *checkFlags) signHead(ctx context.Context, newest *trust.Chain, r *audit
 	if err := folder.AddVouches(v); err != nil {
 		return err
 	}
-	mirrors := publishing.Mirrors{Chain: newest, Skip: a.Sources.SkipMirrors}
 	if err := mirrors.Send(ctx, mine); err != nil {
 		return err
 	}

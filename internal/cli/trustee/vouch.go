@@ -106,7 +106,7 @@ func (f *vouchFlags) read(cmd *cobra.Command) (err error) {
 	if err := errors.Join(a.Sources.Check(), saved.CheckDir(a.Dir, a.Chain.ID()), refuseOperatorsDir(a.Dir)); err != nil {
 		return err
 	}
-	a.Client, a.Log, a.Purpose = cosign.NewClient(nil), progress.New(cmd.ErrOrStderr()), audit.ForSitting
+	a.Client, a.Log, a.Purpose = cosign.NewCommandClient(), progress.New(cmd.ErrOrStderr()), audit.ForSitting
 	if !f.fromStart {
 		a.Bases = new(coldstart.Finder)
 	}

@@ -2,12 +2,12 @@ package keyfile
 
 import (
 	"bytes"
+	"cmp"
 	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"slices"
 	"time"
@@ -40,7 +40,7 @@ type agentKey struct {
 }
 
 func fromAgent(public sig.PublicKey) (*sig.PrivateKey, error) {
-	socket := os.Getenv("SSH_AUTH_SOCK")
+	socket := cmp.Or(os.Getenv("SSH_AUTH_SOCK"), usualAgent)
 	if socket == "" {
 		return nil, errors.New("SSH_AUTH_SOCK is not set: start an agent, or give the private key's file")
 	}
@@ -58,9 +58,15 @@ func fromAgent(public sig.PublicKey) (*sig.PrivateKey, error) {
 	return sig.External(&agentKey{socket, public[:], wire})
 }
 
+// An agentLink is a socket, or on Windows a named pipe.
+type agentLink interface {
+	io.ReadWriteCloser
+	SetDeadline(time.Time) error
+}
+
 // askAgent connects for each request, so that a long command outlasts a restart of the agent.
 func askAgent[T any](socket string, patience time.Duration, ask func(agent.Agent) (T, error)) (reply T, err error) {
-	conn, err := net.DialTimeout("unix", socket, patience)
+	conn, err := dialAgent(socket, patience)
 	if err == nil {
 		defer conn.Close()
 		err = conn.SetDeadline(time.Now().Add(patience))
@@ -69,7 +75,7 @@ func askAgent[T any](socket string, patience time.Duration, ask func(agent.Agent
 		reply, err = ask(agent.NewClient(conn))
 	}
 	if err != nil {
-		return reply, fmt.Errorf("the ssh-agent of SSH_AUTH_SOCK declined, or did not answer: %w", err)
+		return reply, fmt.Errorf("%s declined, or did not answer: %w", agentName, err)
 	}
 	return reply, nil
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/elliptic"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/crypto/keyfile/keytext"
 	"meridian.example/cadastre/sig"
 )
@@ -53,6 +55,24 @@ func TestAKeyOfAnotherKindIsRefusedByItsKind(t *testing.T) {
 		if _, err := keytext.Parse(text); err == nil || !strings.Contains(err.Error(), "only Ed25519") {
 			t.Errorf("%q gives %v", text, err)
 		}
+	}
+}
+
+func TestAPassphraseInUTF16LocksNoNewKeyAndStillOpensAnOldOne(t *testing.T) {
+	dir := t.TempDir()
+	wide, old, other := filepath.Join(dir, "passphrase"), filepath.Join(dir, "old"), filepath.Join(dir, "other")
+	must(0, os.WriteFile(wide, []byte("\xff\xfex\x00\r\x00\n\x00"), 0o600))
+	t.Setenv(PassphraseVariable, wide)
+	if _, err := New(filepath.Join(dir, "new"), false); !errors.Is(err, codec.ErrUTF16) {
+		t.Errorf("a new key: %v", err)
+	}
+	must(0, os.WriteFile(old, must(keytext.Lock(example, []byte("\xff\xfex\x00\r\x00"))), 0o600))
+	if key, err := ReadSecret(old); err != nil || key.Public() != example.Public() {
+		t.Errorf("a key that was locked under those bytes: %v", err)
+	}
+	must(0, os.WriteFile(other, must(keytext.Lock(example, []byte("x"))), 0o600))
+	if _, err := ReadSecret(other); !errors.Is(err, codec.ErrUTF16) {
+		t.Errorf("a key that was locked under that text: %v", err)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"meridian.example/cadastre/internal/base/bounded"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/crypto/keyfile/keytext"
 	"meridian.example/cadastre/sig"
 )
@@ -19,6 +20,8 @@ const PassphraseVariable = "CADASTRE_PASSPHRASE_FILE"
 
 const passphraseTries = 3
 
+var errWidePassphrase = fmt.Errorf("the file of %s: %w", PassphraseVariable, codec.ErrUTF16)
+
 // withPassphrase calls open with the passphrase for a key's file. A person gets several tries.
 func withPassphrase(path string, open func([]byte) (*sig.PrivateKey, error)) (*sig.PrivateKey, error) {
 	for try := 1; ; try++ {
@@ -26,7 +29,11 @@ func withPassphrase(path string, open func([]byte) (*sig.PrivateKey, error)) (*s
 		if err != nil {
 			return nil, err
 		}
-		if key, err := open(passphrase); !errors.Is(err, keytext.ErrWrongPassphrase) || !typed || try == passphraseTries {
+		key, err := open(passphrase)
+		if err != nil && codec.IsUTF16(passphrase) {
+			return nil, errWidePassphrase
+		}
+		if !errors.Is(err, keytext.ErrWrongPassphrase) || !typed || try == passphraseTries {
 			return key, err
 		}
 	}
@@ -35,6 +42,9 @@ func withPassphrase(path string, open func([]byte) (*sig.PrivateKey, error)) (*s
 // NewPassphrase gets a passphrase for a key to be saved under. A person types it twice, and may leave it empty.
 func NewPassphrase(prompt string) ([]byte, error) {
 	passphrase, typed, err := passphraseFor(prompt)
+	if codec.IsUTF16(passphrase) { // Nobody could type it.
+		return nil, errWidePassphrase
+	}
 	if err != nil || !typed || len(passphrase) == 0 {
 		return passphrase, err
 	}
@@ -65,16 +75,24 @@ func passphraseFor(prompt string) (passphrase []byte, typed bool, err error) {
 // askAtTerminal uses the controlling terminal, since the standard streams may carry data. The terminal
 // is raw meanwhile, so that Ctrl-C ends the question, and never leaves the echo off.
 func askAtTerminal(prompt string) ([]byte, error) {
-	tty, err := os.OpenFile("/dev/tty", os.O_RDWR, 0)
+	tty, err := os.OpenFile(keyboardPath, os.O_RDWR, 0)
 	if err != nil {
 		return nil, fmt.Errorf("there is no terminal at which to ask for a passphrase: set %s, or use ssh-add", PassphraseVariable)
 	}
 	defer tty.Close()
+	screen, err := os.OpenFile(screenPath, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer screen.Close()
 	before, err := term.MakeRaw(int(tty.Fd()))
 	if err != nil {
 		return nil, err
 	}
-	typed, err := term.NewTerminal(tty, "").ReadPassword(prompt)
+	typed, err := term.NewTerminal(struct {
+		io.Reader
+		io.Writer
+	}{tty, screen}, "").ReadPassword(prompt)
 	if errors.Is(err, io.EOF) {
 		err = errors.New("no passphrase was given")
 	}

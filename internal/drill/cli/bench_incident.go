@@ -88,8 +88,8 @@ func benchIncidentCommand() *cobra.Command {
 	flags.StringSliceVar(&f.trusteeLinks, "trustee-links", nil,
 		fmt.Sprintf("one `MBIT@ROUND-TRIP` for all trustees, or three with commas (default %v, and %v with --prepared or --board)", coldLinks, narrowLinks))
 	flags.StringVar(&f.memberLink, "member-link", "15@80ms", "the member's `MBIT@ROUND-TRIP`")
-	flags.StringSliceVar(&f.homes, "homes", nil, "`directories` on other disks, with commas, for the operator, each trustee in turn, and the sittings and spare (default: D/run)")
-	flags.BoolVar(&f.LinkCopies, "link-copies", false, "to spare the disk, replace each finished segment of a new replica's or an unbounded party's copy of the log by a link to the mirrors'")
+	flags.StringSliceVar(&f.homes, "homes", nil, "`directories` on other disks, with commas, for the operator, each trustee in turn, the sittings and spare, and the new replicas (default: D/run)")
+	flags.BoolVar(&f.LinkCopies, "link-copies", false, "to spare the disk, replace each finished segment of a new replica's or an unbounded party's copy of the log by a link to the mirrors', who share their bases likewise")
 	command.Require(cmd, "dir")
 	return cmd
 }
@@ -115,12 +115,12 @@ func (f *incidentFlags) parseMeans() (err error) {
 		f.Trustees[i] = parse(f.trusteeMachine, links[i%len(links)])
 	}
 	f.board.Sitter = parse(f.trusteeMachine, f.sittingLink)
-	parties := []*rehearsal.Means{&f.Operator, &f.Trustees[0], &f.Trustees[1], &f.Trustees[2], &f.board.Sitter}
-	if len(f.homes) > len(parties) {
-		return errors.New("--homes takes at most five directories: the operator's, one for each trustee, and one for the sittings and the spare")
+	homes := []*string{&f.Operator.Under, &f.Trustees[0].Under, &f.Trustees[1].Under, &f.Trustees[2].Under, &f.board.Sitter.Under, &f.ReplicasUnder}
+	if len(f.homes) > len(homes) {
+		return errors.New("--homes takes at most six directories: the operator's, one for each trustee, one for the sittings and the spare, and one for the new replicas")
 	}
 	for i, dir := range f.homes {
-		parties[i].Under = dir
+		*homes[i] = dir
 	}
 	if f.spareLink != "" {
 		f.board.Spare = new(parse(f.trusteeMachine, f.spareLink))

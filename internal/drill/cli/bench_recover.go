@@ -15,7 +15,7 @@ import (
 
 func init() {
 	register(func() *cobra.Command {
-		return command.Group("bench", "Measure recovery and serving", benchRecoverCommand(), benchIncidentCommand(), benchServeCommand())
+		return command.Group("bench", "Measure recovery and serving", benchRecoverCommand(), benchIncidentCommand(), benchServeCommand(), benchSoakCommand())
 	})
 }
 

@@ -14,6 +14,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -49,6 +50,9 @@ type Options struct {
 	OldKind bool
 	// Custodian founds a new cluster with a custodian, whose key is Keys.Custodian.
 	Custodian bool
+
+	// NewReplicasUnder, unless empty, has the directories of replicas that replace others, as on another disk.
+	NewReplicasUnder string
 
 	// Spread lets other machines take part.
 	Spread Spread
@@ -283,7 +287,7 @@ func (c *Cluster) replaceReplicas(ctx context.Context, seed, logKeyFile string, 
 		for generation := 2; exists(c.keyFile(name)); generation++ {
 			name = fmt.Sprintf("%s.%d", n.Name, generation)
 		}
-		n.Dir = filepath.Join(c.Dir, "data", name)
+		n.Dir = filepath.Join(cmp.Or(c.options.NewReplicasUnder, filepath.Join(c.Dir, "data")), name)
 		n.Seed = paths[0]
 		n.Await = await
 		if await && seed == "" {

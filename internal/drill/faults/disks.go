@@ -47,14 +47,8 @@ func (r *run) harmDisks(nodes []*cluster.Node, do diskDamage) (activeFault, erro
 	}
 	var details []string
 	for _, n := range nodes {
-		// The disk as it is now will be the old one next time.
-		old := r.oldDisk(n)
-		next := r.oldDisk(n) + ".next"
-		if err := os.CopyFS(next, os.DirFS(n.Dir)); err != nil {
-			return activeFault{}, err
-		}
-		detail, err := do(r.random, n.Dir, old)
-		if err := errors.Join(err, os.RemoveAll(old), os.Rename(next, old)); err != nil {
+		detail, err := r.harmDisk(n, do)
+		if err != nil {
 			return activeFault{}, fmt.Errorf("%s: %w", n.Name, err)
 		}
 		details = append(details, n.Name+detail)
@@ -64,6 +58,20 @@ func (r *run) harmDisks(nodes []*cluster.Node, do diskDamage) (activeFault, erro
 		return activeFault{detail: b.detail}, b.lift() // back amid the episode's other faults
 	}
 	return b, nil
+}
+
+// harmDisk keeps the disk as it is now, to be the old one next time.
+func (r *run) harmDisk(n *cluster.Node, do diskDamage) (detail string, _ error) {
+	old := r.oldDisk(n)
+	if r.Script != nil {
+		return do(r.random, n.Dir, old)
+	}
+	next := old + ".next"
+	if err := os.CopyFS(next, os.DirFS(n.Dir)); err != nil {
+		return "", err
+	}
+	detail, err := do(r.random, n.Dir, old)
+	return detail, errors.Join(err, os.RemoveAll(old), os.Rename(next, old))
 }
 
 // roundsEnd is the time that the last requests of dead replicas get to land.
@@ -114,6 +122,9 @@ func (r *run) oldDisk(n *cluster.Node) string {
 
 // keepOldDisks copies the disks that may be harmed, as a snapshot of a running machine would.
 func (r *run) keepOldDisks() error {
+	if r.Script != nil {
+		return nil
+	}
 	for _, n := range slices.Concat(r.free(r.cluster.Replicas), r.suspects, r.cluster.Followers) {
 		if _, err := os.Stat(r.oldDisk(n)); err == nil {
 			continue

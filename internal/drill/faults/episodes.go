@@ -48,6 +48,11 @@ func (r *run) episodes(deck []kind) error {
 			err = r.bringBack()
 		}
 	}
+	return err
+}
+
+// settle brings every node back after the episodes, which ended with err.
+func (r *run) settle(err error) error {
 	if err == nil && len(r.gone) > 0 {
 		err = r.heal()
 	}

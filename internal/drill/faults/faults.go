@@ -46,6 +46,9 @@ type Options struct {
 	// UpgradeFrom, if given, is the cadastre program that every node starts with.
 	// The run then begins with a rolling upgrade, and the move to the newest rules.
 	UpgradeFrom string
+	// Script, if set, says what strikes and when, in place of Duration and Kinds. Its run keeps
+	// no old disks and no RecordFile, which would take several times the room of a long log.
+	Script func(*Scene) error
 	// Narration hears of each fault.
 	Narration io.Writer
 	// Missed, if set, hears of each fault, or part of one, that was given up since it could not strike.
@@ -148,6 +151,9 @@ func setAside(o cluster.Options) (restore func(context.Context) error, _ error) 
 }
 
 func (r *run) prepare(n *cluster.Node, cmd *exec.Cmd) {
+	if r.Cluster.Prepare != nil {
+		r.Cluster.Prepare(n, cmd)
+	}
 	if r.UpgradeFrom != "" && !r.upgraded[n] && n.Role != cluster.Follower { // earlier releases have no follower
 		cmd.Path, cmd.Args[0] = r.UpgradeFrom, r.UpgradeFrom
 	}
@@ -179,10 +185,12 @@ func (r *run) drill(deck []kind) (*promises.Report, error) {
 		return nil, err
 	}
 	defer r.load.Close()
-	if err := r.keepOldDisks(); err != nil {
-		return nil, err
+	if r.Script != nil {
+		err = r.Script(&Scene{r: r})
+	} else if err = r.keepOldDisks(); err == nil {
+		err = r.episodes(deck)
 	}
-	if err := r.episodes(deck); err != nil {
+	if err := r.settle(err); err != nil {
 		return nil, err
 	}
 	r.recorder.With(func(record *promises.Record) {
@@ -196,7 +204,10 @@ func (r *run) drill(deck []kind) (*promises.Report, error) {
 	}
 	var report *promises.Report
 	r.recorder.With(func(record *promises.Record) {
-		if err = record.Save(filepath.Join(c.Dir, RecordFile)); err == nil {
+		if r.Script == nil {
+			err = record.Save(filepath.Join(c.Dir, RecordFile))
+		}
+		if err == nil {
 			report, err = promises.Check(trusted, record)
 		}
 	})

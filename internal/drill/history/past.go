@@ -69,6 +69,10 @@ func (d Dir) WritePast(ctx context.Context, into Dir, e *Expected, changesAgo ui
 			return err
 		}
 	}
+	// Each filter names its chunk's hash, and those of later chunks are never read.
+	if err := d.LinkIndex(into.indexedCopy()); err != nil {
+		return err
+	}
 	return durable.WriteFile(into.Trust(), w.chain.Marshal(), 0o644)
 }
 

@@ -149,6 +149,9 @@ func (l *Link) Relay(to string) (string, error) {
 		for {
 			near, err := listener.Accept()
 			if err != nil {
+				if sleep.For(l.ctx, 20*time.Millisecond) { // A crowd can use up the descriptors for a moment.
+					continue
+				}
 				return
 			}
 			l.connect(near, func() (net.Conn, error) { return dialer.DialContext(l.ctx, "tcp", to) })

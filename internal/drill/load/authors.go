@@ -47,7 +47,7 @@ func (r *run) prepareUpdates(ctx context.Context) error {
 		r.Log.Printf("Creating %d records to update.", len(added))
 		err := r.save(ctx, added)
 		if err == nil {
-			r.catalog, err = survey(ctx, r.client)
+			r.catalog, err = survey(ctx, r.client, r.Except...)
 		}
 		if err != nil {
 			return err

@@ -68,10 +68,10 @@ func fingerprint(r *state.Record) uint64 {
 	return sum
 }
 
-// survey reads the whole registry, through proven lookups.
-func survey(ctx context.Context, c *client.Client) (*catalog, error) {
+// survey reads the whole registry but for some numbers, through proven lookups.
+func survey(ctx context.Context, c *client.Client, except ...number.Range) (*catalog, error) {
 	cat := new(catalog)
-	if err := cat.readHoldings(ctx, c); err != nil {
+	if err := cat.readHoldings(ctx, c, except); err != nil {
 		return nil, err
 	}
 	parts := cat.parts()
@@ -85,7 +85,7 @@ func survey(ctx context.Context, c *client.Client) (*catalog, error) {
 					return err
 				}
 				for _, r := range page.Records {
-					if !ignored(&r) {
+					if !ignored(&r) && !slices.ContainsFunc(except, r.Range.Overlaps) {
 						found[i] = append(found[i], record{Name: r.Name, print: fingerprint(&r)})
 					}
 				}
@@ -102,7 +102,7 @@ func survey(ctx context.Context, c *client.Client) (*catalog, error) {
 	return cat, nil
 }
 
-func (cat *catalog) readHoldings(ctx context.Context, c *client.Client) error {
+func (cat *catalog) readHoldings(ctx context.Context, c *client.Client, except []number.Range) error {
 	known := map[entry.HolderID]int32{}
 	for _, family := range number.Families {
 		for page, err := range c.Pages(ctx, state.Query{Kind: state.QueryNumbers, Range: family.All(), Limit: state.MaxLimit}) {
@@ -113,6 +113,9 @@ func (cat *catalog) readHoldings(ctx context.Context, c *client.Client) error {
 				page.Holdings = []state.Holding{*page.Holding}
 			}
 			for _, h := range page.Holdings {
+				if slices.ContainsFunc(except, h.Range.Overlaps) {
+					continue
+				}
 				i, ok := known[h.Holder]
 				if !ok {
 					i = int32(len(cat.holders))

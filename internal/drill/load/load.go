@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
 
@@ -24,7 +25,9 @@ type Options struct {
 	// BulkLookups and BulkUpdates are how many go in one request. Zero means one.
 	BulkLookups, BulkUpdates int
 	// Senders is the most lookup requests under way at once. Zero means 512.
-	Senders  int
+	Senders int
+	// Writers is the same for updates, each of which holds a connection. Zero means 16,000.
+	Writers  int
 	Duration time.Duration
 	// Timeout is how long after its planned time a request counts as failed.
 	Timeout time.Duration
@@ -33,6 +36,8 @@ type Options struct {
 	Seed  uint64
 	// Even makes all records equally busy, which defeats the processor's caches.
 	Even bool
+	// Except has the numbers that somebody else changes meanwhile, which the run leaves alone.
+	Except []number.Range
 	// Trustees give the holders the keys that sign updates.
 	Trustees []*sig.PrivateKey
 	// OnlyPopulated refuses to update a registry with any holder that populate did not invent.
@@ -128,7 +133,7 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Result, error
 	writes := newSchedule(start, r.Duration, r.Updates, r.BulkUpdates)
 	var wg sync.WaitGroup
 	wg.Go(func() { reads.drive(ctx, r.Senders, r.newReader) })
-	wg.Go(func() { writes.drive(ctx, min(maxWriters, writes.within(r.Timeout)), r.newWriter) })
+	wg.Go(func() { writes.drive(ctx, min(cmp.Or(r.Writers, maxWriters), writes.within(r.Timeout)), r.newWriter) })
 	if len(r.Followers) > 0 {
 		wg.Go(func() { r.measureLag(ctx) })
 	}
@@ -154,7 +159,7 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Result, error
 }
 
 func (r *run) prepare(ctx context.Context) (err error) {
-	if r.catalog, err = survey(ctx, r.client); err != nil {
+	if r.catalog, err = survey(ctx, r.client, r.Except...); err != nil {
 		return fmt.Errorf("reading the registry: %w", err)
 	}
 	if r.Updates > 0 {

@@ -17,6 +17,8 @@ type Share struct {
 	Meter *Meter
 	// Glance is how often a program's memory is read, if not every 10 ms.
 	Glance time.Duration
+	// Yields gives its programs the lowest priority, so that a crowd of them cannot starve the nodes that share their cores.
+	Yields bool
 }
 
 // Divide gives each count that many of this process's cores. If there are too few, some are given twice, and shared is true.
@@ -51,6 +53,9 @@ func (s Share) Run(cmd *exec.Cmd) (peak uint64, err error) {
 		// A child inherits the cores of the thread that starts it. The thread stays locked, and so ends with this goroutine.
 		runtime.LockOSThread()
 		err := keepToCores(cmd, s.Cores)
+		if err == nil && s.Yields {
+			err = yield()
+		}
 		if err == nil {
 			err = cmd.Start()
 		}

@@ -69,3 +69,6 @@ func HeldUnder(dir string) (unnamed, resident uint64) {
 	}
 	return unnamed, resident
 }
+
+// yield lowers the priority of the calling thread alone, which its children inherit.
+func yield() error { return unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 19) }

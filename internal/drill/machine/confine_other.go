@@ -14,3 +14,5 @@ func PeakSoFar(int) uint64 { return 0 }
 
 // HeldUnder knows of nothing here.
 func HeldUnder(string) (unnamed, resident uint64) { return 0, 0 }
+
+func yield() error { return nil }

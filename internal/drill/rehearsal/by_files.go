@@ -22,6 +22,9 @@ func trusteeArgs(p *party, verb, name string) []string {
 }
 
 func (f byFiles) start(ctx context.Context, p *party) error {
+	if f.in.options.LateTrustees {
+		return nil
+	}
 	args, hasRuling := append(trusteeArgs(p, "check", recordFile), "--wait", "--dir", p.dir()), f.in.attempt.ruling != ""
 	if hasRuling {
 		args = append(args, "--ruling", p.file(rulingFile))
@@ -41,9 +44,12 @@ func (f byFiles) sign(ctx context.Context, p *party, name string) (err error) {
 	if err := f.carry(ctx, operator, filepath.Join(operator.dir(), name), p, p.file(name)); err != nil {
 		return err
 	}
-	if name == fenceFile {
+	switch {
+	case name == fenceFile:
 		err = p.cadastre(ctx, nil, trusteeArgs(p, "sign", name)...)
-	} else {
+	case f.in.options.LateTrustees:
+		err = p.cadastre(ctx, nil, append(trusteeArgs(p, "check", name), "--dir", p.dir())...)
+	default:
 		err = awaitSignedRecord(ctx, p)
 	}
 	if err != nil {

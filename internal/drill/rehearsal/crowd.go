@@ -152,7 +152,7 @@ func (in *incident) gatherCrowd(count int) (members []*crowdMember, _ error) {
 	cores, means, meter := halves[1], in.options.Member, new(machine.Meter)
 	for i, id := range append([]entry.HolderID{victim}, others[:count-1]...) {
 		m := &crowdMember{list: lists.List{Holder: id}, link: link.New(means.Link), home: in.scratch("crowd", strconv.Itoa(i))}
-		m.share = machine.Share{Memory: means.Memory, Meter: meter, Glance: time.Second}
+		m.share = machine.Share{Memory: means.Memory, Meter: meter, Glance: time.Second, Yields: true}
 		for n := range min(means.Cores, len(cores)) {
 			m.share.Cores = append(m.share.Cores, cores[(i+n)%len(cores)])
 		}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -30,11 +31,19 @@ func (r *run) makeHome(name, under string) (home string, err error) {
 	if err := os.MkdirAll(home, 0o700); err != nil {
 		return "", err
 	}
-	if under != "" {
-		if home, err = os.MkdirTemp(under, name+"-"); err != nil {
-			return "", fmt.Errorf("making a home for the %s: %w", name, err)
-		}
+	if under == "" {
+		return filepath.Abs(home)
+	}
+	if home, err = borrow(under, name); err == nil {
 		r.closers = append(r.closers, borrowedDir(home))
+	}
+	return home, err
+}
+
+func borrow(under, name string) (string, error) {
+	home, err := os.MkdirTemp(under, name+"-")
+	if err != nil {
+		return "", fmt.Errorf("making a home for the %s: %w", name, err)
 	}
 	return filepath.Abs(home)
 }
@@ -77,13 +86,35 @@ func (in *incident) watchParties(ctx context.Context) {
 	}
 }
 
-// linkReplicas spares the disk the new replicas' copies of the log, until ctx ends.
-func (in *incident) linkReplicas(ctx context.Context) {
+// linkNodes spares the disk the new replicas' copies of the log, and the mirrors' of the recovery's base, until ctx ends.
+func (in *incident) linkNodes(ctx context.Context) {
 	for sleep.For(ctx, time.Second) {
 		for _, n := range in.cluster.Replicas {
 			in.linkCopy(n.Dir)
 		}
+		in.linkPieces()
 	}
+}
+
+// linkPieces leaves one file for each piece of a base that several mirrors have been sent. A piece is named by its hash.
+func (r *run) linkPieces() {
+	first := map[string]string{}
+	for _, n := range r.cluster.Mirrors {
+		paths, _ := filepath.Glob(filepath.Join(basesOf(n), "pieces", "[^.]*")) // The pattern is valid.
+		for _, path := range paths {
+			if same, seen := first[filepath.Base(path)]; !seen {
+				first[filepath.Base(path)] = path
+			} else if !isSameFile(same, path) {
+				_ = durable.Link(same, path) // The mirror has thinned it away.
+			}
+		}
+	}
+}
+
+func isSameFile(a, b string) bool {
+	infoA, errA := os.Stat(a)
+	infoB, errB := os.Stat(b)
+	return errA == nil && errB == nil && os.SameFile(infoA, infoB)
 }
 
 func (in *incident) linkCopy(dir string) (freed uint64) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -33,6 +34,8 @@ type IncidentOptions struct {
 	Binary string
 	// ByFiles has people carry files, in place of the mailbox.
 	ByFiles bool
+	// LateTrustees, with ByFiles, sign the fence unready, and start their checks only when the record comes.
+	LateTrustees bool
 	// Prepared has every party follow the log until PreparedAgo changes before its end, or half of them if that is less.
 	Prepared    bool
 	PreparedAgo uint64
@@ -42,6 +45,8 @@ type IncidentOptions struct {
 	WatchLimit time.Duration
 	// LinkCopies spares the disk: see linkCopies.
 	LinkCopies bool
+	// ReplicasUnder, unless empty, is the directory in which the new replicas get theirs.
+	ReplicasUnder string
 	// Board, if set, makes it the board's incident.
 	Board *BoardOptions
 	Crowd CrowdOptions
@@ -131,6 +136,24 @@ const trusteeKey = "trustee.key"
 // RunIncident recovers the history in o.Dir by the runbook. A wrong outcome is in the result, and is no error.
 // An error after the clock has stopped comes with what was measured until then, which may have taken an hour.
 func RunIncident(ctx context.Context, o IncidentOptions) (*IncidentResult, error) {
+	in, err := newIncident(o)
+	if err != nil {
+		return nil, err
+	}
+	if o.ReplicasUnder != "" {
+		if in.nodes.NewReplicasUnder, err = borrow(o.ReplicasUnder, "replicas"); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(in.nodes.NewReplicasUnder)
+	}
+	generated := in.expected.Head.Size
+	if err = in.stage(ctx, in.perform); in.result.Seconds == 0 {
+		return nil, err
+	}
+	return &in.result, errors.Join(err, in.sumUp(generated))
+}
+
+func newIncident(o IncidentOptions) (*incident, error) {
 	expected, err := o.Dir.Expected()
 	switch {
 	case err != nil:
@@ -160,15 +183,9 @@ func RunIncident(ctx context.Context, o IncidentOptions) (*IncidentResult, error
 		in.result.NewChanges = min(o.PreparedAgo, expected.Changes/2)
 	}
 	if o.Board != nil {
-		if in.board, err = newBoard(in); err != nil {
-			return nil, err
-		}
+		in.board, err = newBoard(in)
 	}
-	generated := expected.Head.Size
-	if err = r.stage(ctx, in.perform); in.result.Seconds == 0 {
-		return nil, err
-	}
-	return &in.result, errors.Join(err, in.sumUp(generated))
+	return in, err
 }
 
 const operatorKey = "operator"
@@ -222,7 +239,7 @@ func (in *incident) perform(ctx context.Context) (err error) {
 		return err
 	}
 	if in.options.LinkCopies {
-		in.background.Go(func() { in.linkReplicas(ctx) })
+		in.background.Go(func() { in.linkNodes(ctx) })
 	}
 	// The replicas are stopped as soon as may be, since each copies the whole log.
 	var afterwards []step

@@ -1,17 +1,24 @@
 package rehearsal
 
 import (
+	"errors"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/link"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/trust"
 )
 
 func TestAWholeIncidentEndsRightAndCountsEachPartysBytes(t *testing.T) {
@@ -21,8 +28,9 @@ func TestAWholeIncidentEndsRightAndCountsEachPartysBytes(t *testing.T) {
 	near := Means{Computer: Computer{Cores: 2, Memory: 4 << 30}, Link: link.Shape{Mbit: 1000, RoundTrip: time.Millisecond}}
 	o := IncidentOptions{Dir: h.Dir, Log: h.Log, Binary: h.Binary, Replicas: 1, PreparedAgo: 50, Operator: near, Member: near, Trustees: [3]Means{near, near, near}}
 	o.Trustees[0].Under, o.LinkCopies = t.TempDir(), true
-	for name, files := range map[string]int64{"cold, by files": 15, "prepared, by the mailbox": 0} {
-		o.ByFiles, o.Prepared = files > 0, files == 0
+	const late = "cold, with trustees who start after the fence"
+	for name, files := range map[string]int64{late: 15, "cold, by files": 15, "prepared, by the mailbox": 0} {
+		o.ByFiles, o.Prepared, o.LateTrustees = files > 0, files == 0, name == late
 		r, err := RunIncident(t.Context(), o)
 		if err != nil {
 			t.Fatal(err)
@@ -36,20 +44,42 @@ func TestAWholeIncidentEndsRightAndCountsEachPartysBytes(t *testing.T) {
 		if f, err := findings.Read(filepath.Join(o.Dir.Scratch(), "operator", "audit")); err != nil || f.Documents.Checked == 0 || f.DocumentsUnread > 0 {
 			t.Errorf("%s: the final report leaves documents unread, now that the mirrors refuse the old operator's key (%v)", name, err)
 		}
+		checkSeedNamesOnlyMirrors(t, filepath.Join(o.Dir.Scratch(), "operator", "audit"))
 		if r.FilesCarried != files { // the ruling to each trustee, and the fence and the record there and back
 			t.Errorf("%s: %d files were carried", name, r.FilesCarried)
+		}
+		var fenceBytes uint64
+		if fence, err := os.Stat(filepath.Join(o.Dir.Scratch(), "trustee-2", fenceFile)); err == nil {
+			fenceBytes = uint64(fence.Size())
 		}
 		for _, p := range r.Parties {
 			// Nobody checks a change without its signature, which does not compress.
 			least := 64 * r.NewChanges
-			if p.Name == "member" {
-				least = 1
+			const slack = 1024 // is more than the ruling takes
+			handedOver := slack + fenceBytes
+			if p.Name == "member" { // who is handed no fence
+				least, handedOver = 1, slack
 			}
-			const handedOver = 1024 // is more than the ruling and the fence take
+			readEarly := p.Name == "operator" || p.Name != "member" && !o.LateTrustees
 			early := p.Pulled - p.PulledAfterFence
-			if p.Pulled < least || p.PulledAfterFence == 0 || (early > handedOver) == (p.Name == "member") {
+			if p.Pulled < least || p.PulledAfterFence == 0 || (early > handedOver) != readEarly || early == 0 && p.Name != "member" {
 				t.Errorf("%s: %+v", name, p)
 			}
+		}
+	}
+}
+
+// The operator names no other node as a source, so its seed must send the new replicas to none.
+func checkSeedNamesOnlyMirrors(t *testing.T, dir string) {
+	t.Helper()
+	copies, err := archive.ReadCopies(filepath.Join(dir, workdir.SeedDir))
+	chain, loadErr := durable.Load(filepath.Join(dir, recovery.PublicTrustFile), trust.Parse)
+	if err := errors.Join(err, loadErr); err != nil || chain == nil || !slices.ContainsFunc(copies, archive.IsURL) {
+		t.Fatalf("the seed lists %q: %v", copies, err)
+	}
+	for _, location := range copies {
+		if archive.IsURL(location) && !slices.ContainsFunc(chain.Current().Config.Mirrors.Members, func(m trust.Cosigner) bool { return m.URL == location }) {
+			t.Errorf("the replica was sent to %s for the log, which is no mirror", location)
 		}
 	}
 }

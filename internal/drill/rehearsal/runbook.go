@@ -191,6 +191,9 @@ func (in *incident) await(ctx context.Context, name string, written func(path st
 }
 
 func (in *incident) awaitReady(ctx context.Context, p *party) error {
+	if in.options.LateTrustees {
+		return nil
+	}
 	if in.board != nil {
 		in.board.awaitFaultsOf(p)
 	}

@@ -51,12 +51,9 @@ func (r *run) serveAsBefore(ctx context.Context) (_ *servingRegistry, err error)
 	if len(s.records) == 0 {
 		return nil, errors.New("the history has no assignment for members to edit: generate a larger one")
 	}
-	// The replicas' own copies end in a tail that no witness saw, and that no honest program would go on from.
 	dir := r.scratch("before", "data", "replica")
 	chain, err := r.cluster.Chain()
-	err = errors.Join(err, archive.Clone(r.Dir.Copy(history.Name("mirror", 0)), dir), r.Dir.LinkIndex(dir),
-		durable.Link(archive.StatePath(r.Dir.Copy(history.Name("replica", 0))), archive.StatePath(dir)))
-	if err != nil {
+	if err := errors.Join(err, r.cloneRobbedReplica(dir)); err != nil {
 		return nil, err
 	}
 	s.old, err = cluster.Adopt(cluster.Options{Dir: r.scratch("before"), Replicas: 1, Binary: r.Binary}, cluster.Existing{
@@ -71,6 +68,12 @@ func (r *run) serveAsBefore(ctx context.Context) (_ *servingRegistry, err error)
 		return nil, err
 	}
 	return s, s.awaitServing(ctx)
+}
+
+// cloneRobbedReplica takes a mirror's log, since the replicas' own copies end in a tail that no witness saw, and that no honest program would go on from.
+func (r *run) cloneRobbedReplica(dir string) error {
+	return errors.Join(archive.Clone(r.Dir.Copy(history.Name("mirror", 0)), dir), r.Dir.LinkIndex(dir),
+		durable.Link(archive.StatePath(r.Dir.Copy(history.Name("replica", 0))), archive.StatePath(dir)))
 }
 
 func (s *servingRegistry) awaitServing(ctx context.Context) error {

@@ -107,7 +107,9 @@ func (b *board) timeSitting(ctx context.Context, p *party) error {
 	var measuring sync.WaitGroup
 	measuring.Go(func() {
 		for sleep.For(watching, time.Second) {
-			p.measureDisk(0)
+			if p.measureDisk(0); b.in.options.LinkCopies {
+				p.stage.linkPieces()
+			}
 		}
 	})
 	b.in.Log.Printf("the last of them sits over the link %s", p.shape)

@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // node runs Node in the example's folder, and returns what it prints.
 func node(t *testing.T, args ...string) string {
 	t.Helper()
 	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip("the JavaScript client needs Node 20 or later")
+		testenv.Lacks(t, "the JavaScript client needs Node 20 or later")
 	}
 	cmd := exec.CommandContext(t.Context(), "node", args...)
 	cmd.Dir = "../../../examples/javascript"

@@ -120,10 +120,10 @@ func TestServersSurviveAHangupAndHaveEveryMetricOfTheAlerts(t *testing.T) {
 	}
 }
 
-func (s *scene) writeCertificate(dir string, serial int64) {
+func (s *scene) writeCertificate(dir string, serial int64, lasts time.Duration) {
 	public, private, err := ed25519.GenerateKey(nil)
 	s.Check(err)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serial), NotAfter: time.Now().Add(time.Hour)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(serial), NotAfter: time.Now().Add(lasts)}
 	for name, block := range map[string]*pem.Block{
 		"cert.pem": {Type: "CERTIFICATE", Bytes: site.Must(x509.CreateCertificate(rand.Reader, template, template, public, private))},
 		"key.pem":  {Type: "PRIVATE KEY", Bytes: site.Must(x509.MarshalPKCS8PrivateKey(private))},
@@ -147,17 +147,27 @@ func TestAHangupBringsInARenewedCertificateAndNeverABrokenOne(t *testing.T) {
 	for server, more := range map[string]string{"follow": "", "witness": "key own.key\n", "mirror": "key own.key\n"} {
 		dir, address := t.TempDir(), freeAddress()
 		s.Check(sig.WriteKeyFile(filepath.Join(dir, "own.key"), sig.GenerateKey()))
-		s.writeCertificate(dir, 1)
+		s.writeCertificate(dir, 1, time.Hour)
 		cmd, log := s.start(dir, fmt.Sprintf("trust %s\ndir data\nlisten %s\ntls-cert cert.pem\ntls-key key.pem\n%s", s.Trust, address, more), server)
 		s.eventually(server+" serves", func() bool { return serialAt(address) == 1 })
 
-		s.writeCertificate(dir, 2)
+		s.writeCertificate(dir, 2, time.Hour)
 		s.hangUp(cmd.Process.Pid, log, 1)
 		renewed := serialAt(address)
 		s.Check(os.Truncate(filepath.Join(dir, "cert.pem"), 100))
 		s.hangUp(cmd.Process.Pid, log, 2)
 		if kept := serialAt(address); renewed != 2 || kept != 2 {
 			t.Errorf("%s showed certificate %d after the renewal, and %d after the damage", server, renewed, kept)
+		}
+
+		s.writeCertificate(dir, 3, -time.Hour)
+		s.hangUp(cmd.Process.Pid, log, 3)
+		s.writeCertificate(dir, 4, time.Hour)
+		leaf := site.Must(os.ReadFile(filepath.Join(dir, "cert.pem")))
+		s.Check(os.WriteFile(filepath.Join(dir, "cert.pem"), append(leaf, leaf[:100]...), 0o600))
+		s.hangUp(cmd.Process.Pid, log, 4)
+		if kept := serialAt(address); kept != 2 {
+			t.Errorf("%s took certificate %d, though 3 has expired and 4 has half an issuer", server, kept)
 		}
 	}
 }
@@ -170,6 +180,11 @@ func TestTheCommandsOfARecoveryKeepAReplicasOtherSettings(t *testing.T) {
 	args := []string{"recover", "--trust", s.Trust, "--dir", s.AuditDir, "--new-keys", t.TempDir(), "--replica-config", config}
 	for _, key := range s.Keys.Trustees[:3] {
 		args = append(args, "--trustee-key", key)
+	}
+	typo := filepath.Join(t.TempDir(), "typo.conf")
+	s.Check(os.WriteFile(typo, append(site.Must(os.ReadFile(config)), "rdpa :1\n"...), 0o644))
+	if out, status := s.Text(append(args, "--replica-config", typo)...); status != 1 || !strings.Contains(out, `typo.conf:8: unknown setting "rdpa"`) {
+		t.Fatalf("status %d for a file that no replica would start with:\n%s", status, out)
 	}
 	out, status := s.Text(args...)
 	printed := regexp.MustCompile(`cadastre (replica --trust .*)`).FindStringSubmatch(out)

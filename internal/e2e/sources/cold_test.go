@@ -125,6 +125,13 @@ func (l *laptop) connect() {
 	l.t.Cleanup(l.relay.Close)
 }
 
+// reconnect is for after a stopped check, whose requests may only now be served, and must not count as the next one's.
+func (l *laptop) reconnect() {
+	l.relay.Close()
+	l.spoil = nil
+	l.connect()
+}
+
 func (l *laptop) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reply := httptest.NewRecorder()
 	switch name := path.Base(r.URL.Path); {
@@ -250,9 +257,7 @@ func (l *laptop) testStopping() {
 	_, _ = a.CatchUp(ctx) // It saves nothing, however far it gets.
 	stop()
 	watching.Wait()
-	l.relay.Close() // A request of the stopped check may only now be served, and must not count as pulled.
-	l.spoil = nil
-	l.connect()
+	l.reconnect()
 	pieces := l.pulledOfBases.Load()
 	if l.want(l.check(l.trustee()), olderBase, 4); l.pulledOfBases.Load() != pieces {
 		l.t.Error("the base was fetched twice")

@@ -70,7 +70,7 @@ func deliverFromBackup(t *testing.T, runs func(s *site.Site, run func(flags ...s
 	testenv.Slow(t)
 	t.Parallel()
 	if runtime.GOOS != "linux" {
-		t.Skip("it needs /proc")
+		testenv.Lacks(t, "it needs /proc")
 	}
 	s := site.FoundSmall(t)
 	c := s.Client()

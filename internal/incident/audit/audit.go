@@ -47,6 +47,8 @@ type Auditor struct {
 
 	// expected, unless nil, is a waypoint that is being read already.
 	expected *saved.EarlyWaypoint
+	// clocks is what AskForClocks began, or nil.
+	clocks *snapshots.Ahead
 	// holesDiffer and voidsEarlier are why an examination is being made again: without any progress, or from an earlier start.
 	holesDiffer  bool
 	voidsEarlier *ruling.BeforeBase
@@ -92,7 +94,7 @@ func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 	var unsure error
 	urls := a.SourceURLs()
 	// Nothing is settled without a quorum's answers in that very epoch, so it is safe to go on.
-	if known := a.Sources.Extend(a.Chain); a.IsEndWatched {
+	if known := a.Sources.Extend(a.Chain); a.IsPrompt {
 		a.Chain, a.Closed, unsure = cosigners.LearnPromptly(ctx, a.Client, known, urls)
 	} else {
 		a.Chain, a.Closed, unsure = cosigners.LearnAfterFence(ctx, a.Client, known, a.FencedHere, urls)
@@ -115,7 +117,7 @@ func (a *Auditor) SourceURLs() []string {
 // Search is the Setup's, for this audit's purpose.
 func (a *Auditor) Search() *settle.Search {
 	search := a.Setup.Search()
-	search.BeforeFence = a.Purpose == BeforeFence
+	search.BeforeFence, search.Clocks = a.Purpose == BeforeFence, a.clocks
 	return search
 }
 

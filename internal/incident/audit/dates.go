@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -11,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 )
@@ -25,6 +27,11 @@ func seenBy(ctx context.Context, witnesses *snapshots.Set, head *stitch.Tree) []
 		seen[chunk] = max(0, book.Around(last).SeenBy().Unix())
 	}
 	return seen
+}
+
+// AskForClocks starts to bring the snapshots in Dir up to date, for the next audit. It works until ctx ends.
+func (a *Auditor) AskForClocks(ctx context.Context) {
+	a.clocks = snapshots.AskAhead(ctx, a.Client, a.Chain, filepath.Join(a.Dir, workdir.DatesDir))
 }
 
 // FixDates turns a draft's times into indexes while the registry still runs, and keeps them in Dir.

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -24,7 +26,7 @@ import (
 )
 
 // Examine audits the log up to a settled head. If a record has been drafted for
-// that head, the entries that it gives up stay out. It writes nothing, and may
+// that head, the entries that it gives up stay out. It writes only a trustee's stopovers, and may
 // leave documents for FinishDocuments.
 func (a *Auditor) Examine(ctx context.Context, s *settle.Standing, drafted *trust.Record) (*Result, error) {
 	return a.examineWidely(ctx, s, drafted, false)
@@ -49,6 +51,10 @@ func (a *Auditor) examineWidely(ctx context.Context, s *settle.Standing, drafted
 	_, refused := errors.AsType[*findings.Refusal](err)
 	// What seems lost may be in a source that was only slow.
 	if (refused || errors.Is(err, errOtherHoles) || err == nil && len(r.Holes) > 0) && a.Search().AwaitSlowSources(ctx, s) {
+		err = examine()
+	}
+	// Or every node may have been away for a moment of a long download.
+	if err == nil && len(r.Holes) > 0 && a.Search().ReopenAfterOutage(ctx, s, r.Holes) {
 		err = examine()
 	}
 	if errors.Is(err, errOtherHoles) {
@@ -157,7 +163,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	})
 	options := replay.Options{Pending: f.Ruling, SeenBy: seen}
 	defer kept.Wait()
-	options.Waypoints = from.waypoints
+	options.Waypoints, options.Stopover, options.Stopovers = from.waypoints, from.stopover, a.stopovers(r, from)
 	if keepWaypoints && f.Base == nil { // The next base is nearer than a waypoint would be.
 		if r.shelf != nil {
 			if _, err := saved.ClaimFolder(a.Dir, r.shelf); err != nil {
@@ -295,11 +301,12 @@ func (a *Auditor) replay(ctx context.Context, options replay.Options, r *Result,
 	r.input.Fleet = a.Pool.For(read)
 	pool := a.Pool // The result must not hold the auditor, whose From would hold the one before, and so on.
 	read.ProveElsewhere = func(ctx context.Context, chunks []uint64) { pool.Prove(ctx, read, chunks) }
-	meter := a.replayMeter(ctx, read, min(r.Findings.Resumed, options.Pending.Reach()))
+	meter := a.replayMeter(ctx, read, firstRead(r.input, options))
 	options.Progress = meter.Set
 	r.options = options
 	r.options.KeepWaypoint, r.options.Scanned, r.options.Second, r.options.Bases, r.options.Unruled = nil, nil, nil, nil, nil // they are for this replay alone
-	r.Replay, err = replay.Replay(ctx, r.input, options)
+	r.options.Stopovers, r.options.Stopover = nil, replay.Stopover{}
+	r.Replay, err = replayOnAllCores(ctx, r.input, options)
 	meter.Stop()
 	if errors.Is(err, replay.ErrFilled) {
 		return errOtherHoles
@@ -313,6 +320,30 @@ func (a *Auditor) replay(ctx context.Context, options replay.Options, r *Result,
 	}
 	a.Log.Printf("replayed %d changes: %d quarantined", r.Replay.Changes, r.Replay.Ledger.Len())
 	return nil
+}
+
+// firstRead is about where a replay will begin.
+func firstRead(log replay.Log, o replay.Options) uint64 {
+	switch {
+	case o.From == nil:
+		return 0
+	case o.From.Size <= o.Pending.Reach() || o.From.Fits(log, o.Pending):
+		return o.From.Size
+	case o.Stopover.Result != nil:
+		return o.Stopover.Result.Size
+	}
+	return o.Pending.Reach()
+}
+
+// replayOnAllCores is replay.Replay. A long one reads and copies the log beside its scanners, which would leave cores idle.
+func replayOnAllCores(ctx context.Context, log replay.Log, options replay.Options) (*replay.Result, error) {
+	const long = 1 << 22
+	if log.Workers == 0 && log.Size > firstRead(log, options)+long {
+		var done func()
+		log.Workers, done = parallel.WithSpare(memory.MostCores())
+		defer done()
+	}
+	return replay.Replay(ctx, log, options)
 }
 
 // replayMeter makes no forecast of downloads for workers, which read the log themselves, and would have to wait for it.

@@ -66,8 +66,8 @@ type Request struct {
 
 	// FencedHere is the epoch that the recovery in Dir has fenced, or 0. See cosigners.LearnAfterFence.
 	FencedHere uint64
-	// IsEndWatched says that the caller looks for a fenced epoch's successor itself. See cosigners.LearnPromptly.
-	IsEndWatched bool
+	// IsPrompt has Learn wait out no silent node of a fenced epoch, since stopped writes wait for the caller. See cosigners.LearnPromptly.
+	IsPrompt bool
 	// Closed says that Learn found the chain's newest epoch fenced.
 	Closed bool
 	// From, if set, is an earlier audit by this process, which takes the place of the progress in Dir. It is not modified.

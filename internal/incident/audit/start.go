@@ -27,6 +27,8 @@ type start struct {
 	// kept are the waypoints in its folder, and waypoints what the replay is offered.
 	kept      *saved.Waypoints
 	waypoints replay.Waypoints
+	// stopover is zero, or has earlier or a prefix of it.
+	stopover replay.Stopover
 	// counted is as ruling.Hearing.Counted.
 	counted func() *replay.Result
 }
@@ -49,6 +51,8 @@ func (a *Auditor) startsOf(ctx context.Context, r *Result, drafted *trust.Record
 		return coldstart.Job{}, []coldstart.Start{{}}
 	}
 	a.Bases.Look(a.Dir, a.Sources)
+	unheard := r.Heard.Unheard(a.Chain.Current().Config.Mirrors)
+	a.Bases.AskLast(unheard)
 	job := coldstart.Job{
 		Chain: a.Chain, Head: r.Head.Tree, Ruling: r.Findings.Ruling, Reach: a.Draft.ReachBesidesRuling(),
 		Replayed: func(base *trust.SignedBase) uint64 { return a.replayed(r, base) },
@@ -62,7 +66,10 @@ func (a *Auditor) startsOf(ctx context.Context, r *Result, drafted *trust.Record
 	}
 	starts := job.Starts(a.Bases.Word())
 	if best := starts[0]; best.Replayed == 0 || best.Replayed+shortTail < job.Head.Size() || a.Purpose == ForSitting {
-		a.Bases.Ask(ctx, a.Log)
+		if drafted == nil { // A slow mirror may alone show a base. But a draft brings its own, and writes wait for it.
+			unheard = nil
+		}
+		a.Bases.Ask(ctx, a.Log, unheard...)
 		starts = job.Starts(a.Bases.Word())
 	}
 	a.preferStocked(r.Head.Tree, starts)
@@ -108,7 +115,7 @@ func (a *Auditor) open(ctx context.Context, r *Result, job coldstart.Job, starts
 	for ; ; coldstart.Rank(starts) {
 		next := &starts[0]
 		s := a.resumeOn(r, next.Base, keepWaypoints)
-		if s.earlier == nil && next.Replayed > 0 { // Another may now be better.
+		if a.resumeAtStopover(ctx, r, s); s.earlier == nil && next.Replayed > 0 { // Another may now be better.
 			next.Replayed = 0
 			continue
 		}

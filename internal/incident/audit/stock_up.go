@@ -3,7 +3,9 @@ package audit
 import (
 	"context"
 	"slices"
+	"time"
 
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/coldstart"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/provenlog"
@@ -33,9 +35,31 @@ func (a *Auditor) StockUp(ctx, wanted context.Context, s *settle.Standing) {
 	read.Progress = a.Log
 	a.sizeOwnCopy(ctx, read, size)
 	a.Log.Printf("waiting for the ruling: meanwhile fetching entries backwards, from %d to %d", size, base.Size)
-	reached := read.StockUp(ctx, base.Size, func() bool { return wanted.Err() == nil })
-	if a.Log.Printf("fetched the entries back to %d", reached); reached <= base.Size && wanted.Err() == nil {
-		_ = a.Bases.FetchAhead(wanted, base.BaseID, a.Log) // The replay meets any failure again, and can go to another base.
+	said := -1
+	throughOutages(wanted, func() (missed int) {
+		reached, missed := read.StockUp(ctx, base.Size, func() bool { return wanted.Err() == nil })
+		if missed == 0 && said != 0 {
+			a.Log.Printf("fetched the entries back to %d", reached)
+		} else if missed != said {
+			a.Log.Printf("no node gave %d of those chunks", missed)
+		}
+		if said = missed; reached <= base.Size && wanted.Err() == nil && a.Bases.FetchAhead(wanted, base.BaseID, a.Log) != nil {
+			missed++
+		}
+		return missed
+	})
+}
+
+const outagePatience, outagePause = time.Minute, 2 * time.Second
+
+// throughOutages repeats a fetch until it misses nothing, so that a mirror's restart does not leave the link idle until the ruling comes.
+// It gives up once it has gained nothing for outagePatience. The replay then meets the failure again, and can go to another base.
+func throughOutages(wanted context.Context, fetch func() (missed int)) {
+	fewest, gained := fetch(), time.Now()
+	for fewest > 0 && time.Since(gained) < outagePatience && sleep.For(wanted, outagePause) {
+		if missed := fetch(); missed < fewest {
+			fewest, gained = missed, time.Now()
+		}
 	}
 }
 

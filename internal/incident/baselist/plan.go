@@ -41,14 +41,15 @@ type Plan struct {
 // gatherPatience is the longest that a fence waits for the mirrors' vouches.
 const gatherPatience = 10 * time.Second
 
-// Gather adds the vouches that the mirrors have, except those in skip.
-func (p *Plan) Gather(ctx context.Context, chain *trust.Chain, skip []string, log *progress.Log) {
+// Gather adds the vouches that the mirrors have, and asks them as m says.
+func (p *Plan) Gather(ctx context.Context, m publishing.Mirrors, log *progress.Log) {
+	chain := m.Chain
 	if len(chain.Current().Config.Mirrors.Members) == 0 {
 		return
 	}
 	asking, cancel := context.WithTimeout(ctx, gatherPatience)
 	defer cancel()
-	offered, err := publishing.Mirrors{Chain: chain, Skip: skip}.Vouches(asking)
+	offered, err := m.Vouches(asking)
 	if err != nil && ctx.Err() == nil {
 		log.Printf("if the trustees have vouched for bases in this epoch, the next record may lack them: %v", err)
 	}

@@ -79,7 +79,7 @@ func (r *Review) ledgerWith(ledger string) ([]byte, error) {
 	if !ok || record.Kind == trust.Founding {
 		return nil, nil
 	}
-	file, err := os.ReadFile(ledger)
+	file, err := durable.ReadFile(ledger)
 	if errors.Is(err, fs.ErrNotExist) {
 		file = []byte(ledgerHeader + "\n")
 	} else if err != nil {

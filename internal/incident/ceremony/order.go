@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -153,7 +154,8 @@ func Enclosed(s trust.Statement) client.Bundle {
 func enclosed(s trust.Statement) (order client.Bundle, _ *briefing) {
 	record, ok := s.(*trust.Record)
 	var b briefing
-	if !ok || record.Kind != trust.Recovery || json.Unmarshal(record.Briefing, &b) != nil {
+	// This is asked dozens of times while writes are stopped, and a briefing of half a megabyte seldom has an order.
+	if !ok || record.Kind != trust.Recovery || !bytes.Contains(record.Briefing, []byte(`"order"`)) || json.Unmarshal(record.Briefing, &b) != nil {
 		return nil, nil
 	}
 	for _, encoded := range slices.Concat([][]byte{b.Order}, b.MoreOrders) {

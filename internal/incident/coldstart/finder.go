@@ -34,6 +34,8 @@ type Finder struct {
 	others  []basestore.Folder
 	sources provenlog.Sources
 	turns   fetch.Turns
+	// unheard names the mirrors to ask last.
+	unheard []string
 	// stateBytes is what StateBytes gave when the newest base was measured.
 	stateBytes uint64
 	measured   trust.BaseID
@@ -89,9 +91,9 @@ func (f *Finder) KnowsAny() bool { return f != nil && f.knowsAny.Load() }
 // Word returns what is known so far.
 func (f *Finder) Word() Word { return f.word }
 
-// Ask adds the vouches that the mirrors have.
-func (f *Finder) Ask(ctx context.Context, log *progress.Log) {
-	vouches, _ := publishing.Mirrors{Chain: f.word.Chain, Skip: f.sources.SkipMirrors}.Vouches(ctx) // Those that answered will do.
+// Ask adds the vouches that the mirrors have. unheard is as in publishing.Mirrors.
+func (f *Finder) Ask(ctx context.Context, log *progress.Log, unheard ...string) {
+	vouches, _ := publishing.Mirrors{Chain: f.word.Chain, Skip: f.sources.SkipMirrors, Unheard: unheard}.Vouches(ctx) // Those that answered will do.
 	if f.Add(vouches); len(f.word.Vouches) == 0 {
 		return
 	}
@@ -106,6 +108,16 @@ func (f *Finder) Keep() {
 	if f.own != "" {
 		_ = f.own.AddVouches(f.word.Vouches...) // The next command would only have to ask again.
 	}
+}
+
+// AskLast names the mirrors that have just failed to answer another question, and so may be frozen.
+func (f *Finder) AskLast(unheard []string) { f.unheard = unheard }
+
+// isUnheard reports whether a URL is one of theirs.
+func (f *Finder) isUnheard(url string) bool {
+	return slices.ContainsFunc(f.word.Chain.Current().Config.Mirrors.Members, func(m trust.Cosigner) bool {
+		return m.URL == url && slices.Contains(f.unheard, m.Name)
+	})
 }
 
 // nodes returns the URLs that may serve bases.

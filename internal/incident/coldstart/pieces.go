@@ -40,6 +40,7 @@ func (f *Finder) Fetch(ctx context.Context, b *bases.Base, log *progress.Log) (b
 	client := direct.New(direct.Options{Connect: direct.SlowestConnect, IdlePerHost: piecesAtOnce})
 	defer client.CloseIdleConnections()
 	d := newDownload(ctx, f.own, f.others, f.nodes(), client)
+	d.suspect(f.isUnheard)
 	return d.read, d.all(ctx, slices.Clone(b.Pieces), log)
 }
 
@@ -69,6 +70,15 @@ func newDownload(ctx context.Context, own basestore.Folder, others []basestore.F
 		d.mirrors = append(d.mirrors, &mirror{remote: basestore.Remote{URL: url, Client: measured}, route: fetch.RouteOf(measured)})
 	}
 	return d
+}
+
+// suspect has some mirrors asked after the others, as if they had failed once.
+func (d *download) suspect(isSuspect func(url string) bool) {
+	for _, m := range d.mirrors {
+		if isSuspect(m.remote.URL) {
+			m.faults++
+		}
+	}
 }
 
 func (d *download) all(ctx context.Context, pieces []bases.Piece, log *progress.Log) error {

@@ -89,6 +89,20 @@ func TestABadMirrorCostsLittleAndTheLinkStaysFull(t *testing.T) {
 	}
 }
 
+func TestAMirrorThatWasJustSilentIsAskedOnlyForWhatTheOthersLack(t *testing.T) {
+	s, pieces := newStock(2)
+	hangs := func(w http.ResponseWriter, r *http.Request) { <-r.Context().Done(); down(w, r) }
+	for name, mirrors := range map[string][2]http.HandlerFunc{"it is frozen": {hangs, s.honest}, "it alone has them": {s.honest, stock{}.honest}} {
+		synctest.Test(t, func(t *testing.T) {
+			d, began := over(t, fetchtest.New(100*linkSpeed), basestore.Folder(t.TempDir()), mirrors[0], mirrors[1]), time.Now()
+			d.suspect(func(url string) bool { return url == "http://first.example" })
+			if err := d.all(t.Context(), slices.Clone(pieces), nil); err != nil || time.Since(began) > mostIdle {
+				t.Errorf("%s: it took %v: %v", name, time.Since(began), err)
+			}
+		})
+	}
+}
+
 func TestADownloadThatIsCutOffGoesOnWhereItStopped(t *testing.T) {
 	s, pieces := newStock(12)
 	own := basestore.Folder(t.TempDir())

@@ -54,7 +54,7 @@ const (
 	pieceSize = 1 << 20
 	// piecesAtOnce is the most that a replica is given at a time. Each has a connection of its
 	// own, since one connection seldom fills a link.
-	piecesAtOnce = 8
+	piecesAtOnce = 16
 
 	// hopPatience is how long a replica may stall while others wait for it.
 	hopPatience = 3 * time.Second

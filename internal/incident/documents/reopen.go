@@ -14,11 +14,16 @@ import (
 
 // Reopen takes up the documents of findings that another run wrote. It opens
 // their sources and any more. All are then pending, and Finish checks them with the log that it returns.
+// Unless more is Patient, a slow source is waited for only if the others lack the log, and what it may hold is left unread.
 func Reopen(ctx context.Context, chain *trust.Chain, f *findings.Findings, more provenlog.Sources) (*Check, *provenlog.Log, error) {
-	skipped := skippedURLs(chain, more.SkipMirrors)
-	more.Locations = slices.Concat(locationsBut(f, skipped), more.Locations)
-	more.Patient = true
-	copies := more.Open(ctx, chain)
+	all := more
+	all.Locations = slices.Concat(locationsBut(f, skippedURLs(chain, more.SkipMirrors)), more.Locations)
+	copies := all.Open(ctx, chain)
+	log := copies.Prove(f.Head, provenlog.Lost(chain.Records(0)...))
+	if log == nil && !more.Patient {
+		more.Patient = true
+		return Reopen(ctx, chain, f, more)
+	}
 	sources := findingsOn(f, copies)
 	var agreed []uint64
 	for _, src := range sources {
@@ -29,7 +34,6 @@ func Reopen(ctx context.Context, chain *trust.Chain, f *findings.Findings, more 
 		d.names[i] = src.Name
 	}
 	f.DocumentsPending = true
-	log := copies.Prove(f.Head, provenlog.Lost(chain.Records(0)...))
 	if log == nil {
 		return nil, nil, errors.Join(ctx.Err(), fmt.Errorf("the sources no longer hold the %d entries whose documents are to be checked: name a copy with --source", f.Head.Size))
 	}

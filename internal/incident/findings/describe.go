@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
@@ -53,10 +54,12 @@ func (f *Findings) AddReplay(r *replay.Result, recovered uint64) {
 	f.HeadStateRoot = r.State.Root()
 	f.QuarantineRoot = r.Ledger.Root()
 	f.Quarantined = r.Ledger.Len()
-	f.listReview(r)
+	var reviewing sync.WaitGroup
+	reviewing.Go(func() { f.listReview(r) })
 	f.list(r.Ledger, recovered)
 	f.addForged(r)
 	f.addHeld(r.State)
+	reviewing.Wait()
 	f.countWithFormerCustodian(r.State)
 	if len(f.Unwitnessed) > 0 {
 		f.Classes[verdict.Unwitnessed] = len(f.Unwitnessed)

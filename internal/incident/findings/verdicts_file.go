@@ -39,7 +39,7 @@ func (f *Findings) writeLedger(dir string) error {
 
 // readLedger opens VerdictsFile. Findings that list every verdict can do without it.
 func (f *Findings) readLedger(dir string) error {
-	file, err := os.Open(filepath.Join(dir, workdir.VerdictsFile))
+	file, _, err := durable.OpenRegular(filepath.Join(dir, workdir.VerdictsFile))
 	if err == nil {
 		f.lines, err = openLedger(file, f.QuarantineRoot, dir)
 	}

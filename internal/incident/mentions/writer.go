@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
@@ -32,7 +33,7 @@ type Writer struct {
 func NewWriter(dir string, hash Hasher, afresh bool) *Writer {
 	w := &Writer{dir: dir, hash: hash, builders: sync.Pool{New: func() any { return new(builder) }}}
 	if afresh {
-		w.err = os.RemoveAll(filepath.Join(dir, Dir))
+		w.err = durable.RemoveAll(filepath.Join(dir, Dir))
 	}
 	return w
 }

@@ -3,12 +3,12 @@ package monitor
 import (
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"meridian.example/cadastre/bases"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/dating"
@@ -101,7 +101,7 @@ func (s *supplier) supply(ctx context.Context, r *audit.Result) {
 	if len(needs.Wanted) == 0 {
 		return
 	}
-	if err := errors.Join(s.makeAndSend(ctx, r, needs), os.RemoveAll(string(s.outbox))); err != nil && ctx.Err() == nil {
+	if err := errors.Join(s.makeAndSend(ctx, r, needs), durable.RemoveAll(string(s.outbox))); err != nil && ctx.Err() == nil {
 		s.log.Printf("WARNING: the mirrors still lack the pieces of a vouched base; trying again later: %v", err)
 	}
 }

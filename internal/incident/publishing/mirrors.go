@@ -29,6 +29,8 @@ type Mirrors struct {
 	Skip []string
 	// Grace, unless 0, replaces the time that the others get once a quorum is done.
 	Grace time.Duration
+	// Unheard names those that have just let another question's grace run out. They are asked, and get none again.
+	Unheard []string
 }
 
 func (m Mirrors) members() []trust.Cosigner {
@@ -52,8 +54,10 @@ func ask[T any](ctx context.Context, m Mirrors, call func(context.Context, bases
 	poll := cosigners.Ask(ctx, m.members(), func(ctx context.Context, c trust.Cosigner) (T, error) {
 		return call(ctx, basestore.Remote{URL: c.URL})
 	})
-	poll.Wait(func() bool { return len(poll.Replies) >= m.quorum() }, cmp.Or(m.Grace, grace))
-	if len(poll.Replies) >= m.quorum() {
+	isQuorum := func() bool { return len(poll.Replies) >= m.quorum() }
+	isAwaited := func(c trust.Cosigner) bool { return !poll.HasEnded(c.Name) && !slices.Contains(m.Unheard, c.Name) }
+	poll.WaitUnless(func() bool { return isQuorum() && !slices.ContainsFunc(m.members(), isAwaited) }, isQuorum, cmp.Or(m.Grace, grace))
+	if isQuorum() {
 		return poll.Replies, nil
 	}
 	err := fmt.Errorf("only %d of the mirrors did, and it takes %d", len(poll.Replies), m.quorum())

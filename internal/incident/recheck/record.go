@@ -26,7 +26,7 @@ func Recovered(atHead *state.State, record *trust.Record) *state.State {
 }
 
 // ExamineRecord audits the head of a recovery's record under that record's ruling.
-// It fences nobody and writes nothing. a's Chain must end with the epoch that the record closes.
+// It fences nobody and saves no result. a's Chain must end with the epoch that the record closes.
 // Of the Draft only Revive and ReviveUntried are kept, since a record does not say what its trustees agreed to.
 func ExamineRecord(ctx context.Context, a *audit.Auditor, record *trust.Record) (*audit.Result, error) {
 	a.Purpose = audit.ForTrustee

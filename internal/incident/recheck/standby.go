@@ -31,6 +31,8 @@ const (
 	lookEvery = 250 * time.Millisecond
 	// shortTurn allows for settling a head over a distant link.
 	shortTurn = 15 * time.Second
+	// cheapTurn is how long one may have taken that goes unsaved, since another ruling is waiting.
+	cheapTurn = time.Minute
 	// saveEvery bounds what a restart has to read again.
 	saveEvery = 10 * time.Minute
 )
@@ -152,16 +154,29 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	a.Prepare()
 	ctx, cancel := context.WithCancel(ctx)
 	settled := context.AfterFunc(waiting, cancel)
-	a.Learn(ctx)
+	if a.From == nil {
+		a.AskForClocks(ctx)
+	}
 	// To settle the head takes seconds over a distant link, so what does not need it is done meanwhile.
 	var meanwhile sync.WaitGroup
 	var ruled *audit.Result
+	if ahead := a; s.canRuleAhead(&a) {
+		inEpoch, leaveEpoch := context.WithCancel(ctx)
+		defer leaveEpoch()
+		meanwhile.Go(func() { ruled, _ = s.catchUp(inEpoch, &ahead, s.head) }) // the turn itself meets any failure again
+		if hasNewerEpoch(ctx, a) {
+			leaveEpoch()
+			meanwhile.Wait()
+			ruled = nil
+			a.Learn(ctx)
+		}
+	} else {
+		a.Learn(ctx)
+	}
 	settling, stopSettling := context.WithCancel(ctx)
 	stocksUp := a.From == nil && awaits
 	if ahead := a; stocksUp {
 		meanwhile.Go(func() { ahead.AskForBases(ctx) })
-	} else if s.canRuleAhead(&a) {
-		meanwhile.Go(func() { ruled, _ = s.catchUp(ctx, &ahead, s.head) }) // the turn itself meets any failure again
 	} else if a.From == nil && s.head != nil && a.Bases.KnowsAny() {
 		meanwhile.Go(func() { ahead.StockUpToRuling(ctx, settling, s.head) })
 	}
@@ -204,8 +219,19 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 		_ = s.saving.Wait() // a failure was logged
 		s.saveDue = time.Time{}
 	}
-	s.saveIfDue(r)
+	// The next turn would share its cores with the saving, and then replace what was saved.
+	if next, err := s.Draft(); err != nil || next.Digest() == draft.Digest() || time.Since(began) > cheapTurn {
+		s.saveIfDue(r)
+	}
 	return nil
+}
+
+// hasNewerEpoch asks as Learn does, but leaves alone the bases, which a replay may be using.
+func hasNewerEpoch(ctx context.Context, a audit.Auditor) bool {
+	known := a.Chain.Current().Number
+	a.Bases = nil
+	a.Learn(ctx)
+	return a.Chain.Current().Number != known
 }
 
 func isBehindCosigners(head *settle.Standing) bool {
@@ -284,7 +310,7 @@ func (s *Standby) holdHead(head *settle.Standing, closeHead func()) {
 // canRuleAhead reports whether a has a new draft that can be replayed at the head in hand, with no other base and no long download.
 func (s *Standby) canRuleAhead(a *audit.Auditor) bool {
 	last := s.Auditor
-	return s.head != nil && s.isReady && s.trouble == "" && a.From != nil && a.Chain.Current().Number == last.Chain.Current().Number &&
+	return s.head != nil && s.isReady && s.trouble == "" && a.From != nil &&
 		a.Draft.Digest() != last.Draft.Digest() && a.Draft.KnownReach() >= a.From.Findings.BaseSize()
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/internal/incident/baselist"
+	"meridian.example/cadastre/internal/incident/publishing"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/trust"
 )
@@ -15,18 +16,23 @@ import (
 // planBases asks the mirrors for their vouches, and if need be the next epoch's cosigners for their versions.
 // Once writes are stopped, or are to stop at once, it does not wait: the draft takes what has come by then.
 func (t *trial) planBases(ctx context.Context, next *trust.Config) error {
-	plan, chain, client, skip := t.asked.bases, t.view.chain, t.view.client, t.view.sources.SkipMirrors
+	plan, chain, client, behind := t.asked.bases, t.view.chain, t.view.client, t.held.behind
+	mirrors := publishing.Mirrors{Chain: chain, Skip: t.view.sources.SkipMirrors, Unheard: behind}
+	patience := cosigners.RollPatience
+	if behind != nil { // They have had that. Each signature brings another pass, and the intruder writes meanwhile.
+		patience = cosigners.Grace
+	}
 	ask := func() baselist.Plan {
-		if plan.Gather(ctx, chain, skip, t.log); !plan.WantsChangeover(chain) {
+		// Cosigners that have answered once are not asked again: one's silence now would change what the trustees were shown.
+		if plan.Gather(ctx, mirrors, t.log); !plan.WantsChangeover(chain) || plan.HasReaders(next) {
 			return plan
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		behind := cosigners.CallRoll(ctx, client, chain, next, 0).NotKnowing(trust.LinesV3, cosigners.RollPatience)
-		wasWarned := plan.HasReaders(next) // Each copy that comes back brings it here again.
+		behind = cosigners.CallRoll(ctx, client, chain, next, 0).NotKnowing(trust.LinesV3, patience)
 		if plan.NoteReaders(next, behind == nil); behind != nil && ctx.Err() == nil {
 			t.log.Printf("the record will stay of version 2, and so drop every base, since these are silent or not upgraded: %.400s", strings.Join(behind, ", "))
-		} else if behind == nil && !wasWarned {
+		} else if behind == nil {
 			baselist.WarnOfChangeover(t.log, chain, 3)
 			t.log.Printf("--drop-base all keeps it of version 2, and the trustees' next sitting then reads the whole log")
 		}
@@ -36,6 +42,7 @@ func (t *trial) planBases(ctx context.Context, next *trust.Config) error {
 		if t.asked.bases = ask(); ctx.Err() != nil {
 			return ctx.Err()
 		}
+		t.held.behind = behind
 		if err := t.asked.bases.CheckDrop(chain); err != nil {
 			return fmt.Errorf("nothing was fenced, since %w", err)
 		}

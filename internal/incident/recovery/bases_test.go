@@ -116,3 +116,17 @@ func TestAMirrorThatIsNotUpgradedCostsARecoveryOnlyItsBases(t *testing.T) {
 		t.Errorf("a record of version %d lists %v", record.Version(), listed(record))
 	}
 }
+
+func TestAMirrorThatGoesDownBetweenTwoRunsCostsNoBase(t *testing.T) {
+	s := start(t, history.Standard)
+	truths := s.vouchBothWays(100)
+	trustees := s.options.Signatures.AtHand
+	s.options.Signatures.AtHand = nil
+	s.waiting(recovery.FenceFile, 0)
+
+	setDown(true, s.mirrors[0])
+	s.options.Signatures.AtHand = trustees
+	if record := s.recover().Record; record.Version() != 3 || !slices.Equal(listed(record), truths) {
+		t.Errorf("a record of version %d lists %v", record.Version(), listed(record))
+	}
+}

@@ -83,8 +83,6 @@ func (d *documentsLeft) finish(ctx context.Context) error {
 	if d.examined() != nil {
 		d.outcome.Findings = f
 	}
-	// Operations wait for these words, whether or not any document is left.
-	d.log.Printf("replicas can start from %s now", d.dir.path(workdir.SeedDir))
 	d.opened.awaitReport()
 	result, err := d.seekDocuments(ctx, f)
 	if err != nil {
@@ -145,7 +143,7 @@ func (d *documentsLeft) seekDocuments(ctx context.Context, f *findings.Findings)
 	if f.DocumentsUnread > 0 || f.DocumentsMissing > 0 && slices.ContainsFunc(mirrors, isUnasked) {
 		d.log.Printf("looking again for %d documents that could not be read", f.DocumentsUnread+f.DocumentsMissing)
 		sources := d.documentSources()
-		sources.Locations = append(sources.Locations, mirrors...)
+		sources.Locations, sources.Patient = append(sources.Locations, mirrors...), true
 		if result, err = audit.ReopenDocuments(ctx, d.nodes.chain(), f, sources, result); err != nil {
 			return nil, err
 		}

@@ -19,7 +19,9 @@ import (
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/certificates"
 	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // withoutDocuments is a scene whose one local copy has lost its documents. It returns them all.
@@ -129,6 +131,64 @@ func TestARecoveryStoppedAfterItsSeedStillOwesTheReportOnDocuments(t *testing.T)
 	}
 	if !s.recover().Earlier {
 		t.Error("a third run still had something to do")
+	}
+}
+
+func TestReplicasAreToldToStartBeforeAnyMirrorHasAnsweredForTheCertificate(t *testing.T) {
+	s, keys := withoutDocuments(t)
+	s.startMirrors()
+	var told atomic.Bool
+	var posted atomic.Int32
+	s.onLog(func(line string) {
+		if strings.Contains(line, "replicas can start") {
+			told.Store(true)
+		}
+	})
+	for _, m := range s.mirrors {
+		honest := *m.handler.Load()
+		m.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == certificates.AddPath {
+				if posted.Add(1); !told.Load() {
+					t.Error("a frozen mirror would keep writes stopped")
+				}
+			}
+			honest.ServeHTTP(w, r)
+		}))
+	}
+	s.recover()
+	if s.checkRestored(keys); posted.Load() == 0 {
+		t.Error("no mirror was given the certificate")
+	}
+}
+
+func TestAMirrorThatTurnsSlowIsAwaitedOnlyForDocumentsThatNoOtherGives(t *testing.T) {
+	testenv.Slow(t)
+	for name, c := range map[string]struct {
+		slow  int
+		delay time.Duration
+	}{"one is frozen": {1, 20 * time.Second}, "all are slow": {3, 4 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			s, keys := withoutDocuments(t)
+			s.startMirrors()
+			s.recoverUntil("replicas can start")
+			var awaited atomic.Bool
+			for _, m := range s.mirrors[:c.slow] {
+				honest := *m.handler.Load()
+				m.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if strings.HasSuffix(r.URL.Path, "/checkpoint") {
+						if !sleep.For(r.Context(), c.delay) {
+							return
+						}
+						awaited.Store(true)
+					}
+					honest.ServeHTTP(w, r)
+				}))
+			}
+			s.recover()
+			if s.checkRestored(keys); awaited.Load() != (c.slow == len(s.mirrors)) {
+				t.Errorf("it waited for a slow mirror: %t", awaited.Load())
+			}
+		})
 	}
 }
 

@@ -49,6 +49,9 @@ func (f *finishStep) run(ctx context.Context) error {
 		return err
 	}
 	unnoted := f.startDelivery(ctx)
+	if f.dir.has(documentsOwed) { // Operations wait for these words, so no silent mirror may hold them up.
+		f.log.Printf("replicas can start from %s now", f.dir.path(workdir.SeedDir))
+	}
 	// Writes resume with a majority of the replicas, so what their clients need does not wait for a slow one.
 	f.held.seed.sender.WaitForMost()
 	f.shareCertificate(ctx)

@@ -23,11 +23,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/board"
@@ -121,7 +121,7 @@ func (u *Unfinished) Error() string { return u.reason }
 // may be a *ceremony.Waiting or a *findings.Refusal. The outcome is never nil.
 func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	defer func() {
-		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		if durable.IsFull(err) {
 			err = fmt.Errorf("%w\nThe disk is full. Nothing is lost: make room for %s, or move it whole to a larger disk, and run the same command again", err, options.Dir)
 		}
 	}()

@@ -13,12 +13,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
@@ -153,7 +155,18 @@ func startOld(t *testing.T, attack string) *scene {
 func (s *scene) started() *scene {
 	s.startWitnesses()
 	s.startMirrors()
+	// A mirror that surveys the witnesses only after a test has split them takes one branch for its floor.
+	for _, n := range s.mirrors {
+		for n.isSurveying() && sleep.For(s.Context(), 5*time.Millisecond) {
+		}
+	}
 	return s
+}
+
+func (n *node) isSurveying() bool {
+	reply := httptest.NewRecorder()
+	n.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/healthz", nil))
+	return strings.Contains(reply.Body.String(), "just started")
 }
 
 // attempt returns the options of a recovery with its own directory and keys.

@@ -19,6 +19,8 @@ type standby struct {
 	followed time.Time
 	// fingerprints are those of the chunks that such audits have read.
 	fingerprints *stored.Fingerprints
+	// behind are the cosigners who kept the record from being of version 3, when a pass before the fence last asked.
+	behind []string
 	// drafted is the audit that gives the record with draftDigest, and body the beginning of its seed.
 	drafted     *examined
 	draftDigest trust.Hash

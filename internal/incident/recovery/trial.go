@@ -182,6 +182,9 @@ func (t *trial) auditLive(ctx context.Context, keep bool) (err error) {
 		hinting, stop := context.WithCancel(ctx)
 		defer stop() // or a fence would wait for the hint, after an audit that failed
 		t.held.seed.sender.Hint(hinting, t.view.sources.Locations, t.view.workers().NewestState())
+		if t.options.isQuorumAtHand(t.view.chain) { // Only the state's file then stands between this audit and the fence.
+			a.Building = t.held.seed.state.Preview
+		}
 	}
 	var result *audit.Result
 	if keep {

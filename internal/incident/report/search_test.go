@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/verdict"
 )
@@ -29,7 +30,7 @@ for (elements.words.value of %s) console.log(matching().map((c) => c.index).join
 
 func TestTheSearchFindsEachWayToWriteNumbersAndHolders(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip("the script needs Node 20 or later")
+		testenv.Lacks(t, "the script needs Node 20 or later")
 	}
 	alpha, buyer := entry.HolderID{0xa1}, entry.HolderID{0xb2}
 	f := &findings.Findings{Holders: map[entry.HolderID]findings.Holder{alpha: {Handle: "ALPHA"}, buyer: {Handle: "BUYER"}}}

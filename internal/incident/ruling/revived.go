@@ -1,6 +1,7 @@
 package ruling
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -175,9 +176,9 @@ func (l *revivals) addUntried(ctx context.Context, h *Hearing, from, lost uint64
 		if h.Replay.Gaps.Cover(stage.Gap{First: index, End: index + 1}) {
 			continue
 		}
-		b := reader.Entry(index)
+		b := reader.EntryInTurn(index)
 		if b == nil {
-			return provenlog.ErrSourceChanged
+			return cmp.Or(ctx.Err(), provenlog.ErrSourceChanged)
 		}
 		fell := verdicts.Find(index)
 		if _, err := decoder.Decode(b, &change); err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/node/cosigners"
@@ -149,6 +150,30 @@ func (q *Search) AwaitSlowSources(ctx context.Context, s *Standing) bool {
 	}
 	s.Copies, s.Head.Tree = copies, tree
 	return true
+}
+
+// ReopenAfterOutage reports whether a node that failed to give the first of these holes gives it now. Then s has the sources as they are now.
+func (q *Search) ReopenAfterOutage(ctx context.Context, s *Standing, holes merkle.Holes) bool {
+	first := provenlog.SpansOf(holes)[0]
+	if !slices.ContainsFunc(s.Copies.Opened, func(src *provenlog.Source) bool {
+		unread, _ := src.Unread()
+		return src.Remote && slices.ContainsFunc(unread, func(u stitch.Span) bool { return u.First < first.End && first.First < u.End })
+	}) {
+		return false
+	}
+	copies := q.openCopies(ctx, s.Heard, pass{patient: s.Copies.Given.Patient})
+	tree := copies.Pool.Prove(s.Head.Tree.Size(), s.Head.Tree.Root(), stitch.Quick)
+	if tree == nil || len(copies.Unopened) > len(s.Copies.Unopened) {
+		return false
+	}
+	for i, src := range copies.Opened {
+		if src.Remote && tree.NewReader().Check(i, first.First/stitch.ChunkSize) == stitch.True {
+			q.Log.Printf("%s now gives entry %d, which no source gave before: going over the log again", src.Name(), first.First)
+			s.Copies, s.Head.Tree = copies, tree
+			return true
+		}
+	}
+	return false
 }
 
 // landmarks returns the checkpoints that most of the witnesses retain, so that

@@ -41,6 +41,8 @@ type Search struct {
 	Dir    string
 	Client *cosign.Client
 	Log    *progress.Log
+	// Clocks, unless nil, are on their way already.
+	Clocks *snapshots.Ahead
 }
 
 // Settle finds the head by the rule in package head, or takes the cut at CutAt. It calls hear first for the answers that come promptly.
@@ -157,7 +159,7 @@ func (q *Search) AskLive(ctx context.Context) func(bool) cosigners.Heard {
 
 // Snapshots returns what dates a head, which may be nil.
 func (q *Search) Snapshots(heard cosigners.Heard, head *stitch.Tree) *snapshots.Set {
-	o := snapshots.Options{Client: q.Client, Chain: q.Chain, Up: len(heard.Up(q.Chain.Current().Config.Witnesses))}
+	o := snapshots.Options{Client: q.Client, Chain: q.Chain, Ahead: q.Clocks, Up: len(heard.Up(q.Chain.Current().Config.Witnesses))}
 	if q.Dir != "" {
 		o.Dir = filepath.Join(q.Dir, workdir.DatesDir)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/internal/incident/baselist"
+	"meridian.example/cadastre/internal/incident/publishing"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/trust"
 )
@@ -21,7 +22,7 @@ func (j *Job) loadPlan() (err error) {
 // planRecord settles, while writes go on, which bases the record carries on and of which version it is.
 // reached has the addresses at which the cosigners answer.
 func (j *Job) planRecord(ctx context.Context, reached *trust.Chain, next *trust.Config, roll *cosigners.Roll) error {
-	j.bases.Gather(ctx, reached, nil, j.Log)
+	j.bases.Gather(ctx, publishing.Mirrors{Chain: reached}, j.Log)
 	if err := j.bases.CheckDrop(j.Chain); err != nil {
 		return fmt.Errorf("nothing was fenced, since %w", err)
 	}

@@ -41,6 +41,9 @@ const ProgressFile = "progress"
 // UnruledFile has the form of ProgressFile, and the replay without the ruling, with its count.
 const UnruledFile = "unruled"
 
+// StopoverFile, with a size, has the form of ProgressFile, and is how far a trustee's unfinished replay had got.
+const StopoverFile = "stopover"
+
 // NamedFile, in an audit's directory, lists the documents that the entries of the progress name.
 const NamedFile = "documents.list"
 

@@ -57,7 +57,7 @@ func ReadOutline(dir string, root entry.Hash) *state.State {
 
 // openOutline returns the file, and a reader past its header, or nil unless it is of the state with this root.
 func openOutline(dir string, root entry.Hash) (*os.File, *bufio.Reader) {
-	f, err := os.Open(filepath.Join(dir, outlineFile))
+	f, _, err := durable.OpenRegular(filepath.Join(dir, outlineFile))
 	if err != nil {
 		return nil, nil
 	}

@@ -37,6 +37,17 @@ func (h Heard) Up(g trust.Group) []trust.Cosigner {
 	})
 }
 
+// Unheard names the other members.
+func (h Heard) Unheard(g trust.Group) (names []string) {
+	up := h.Up(g)
+	for _, c := range g.Members {
+		if !slices.Contains(up, c) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
 // Statuses asks some cosigners what they hold. Read a tree from a reply only
 // through Status.Last.
 func Statuses(ctx context.Context, client *cosign.Client, chain *trust.Chain, whom []trust.Cosigner) *Poll[gate.Status] {
@@ -136,7 +147,7 @@ func (f *Fencing) Hear(all bool) Heard {
 // The grace then runs on beside the caller's work: see Heard.Rest.
 func (f *Fencing) HearHead() Heard {
 	f.awaitRest()
-	f.poll.waitUnless(f.decided, f.quorum, Grace)
+	f.poll.WaitUnless(f.decided, f.quorum, Grace)
 	heard := f.heard()
 	if f.poll.pending > 0 && f.decided() {
 		var whole Heard
@@ -170,7 +181,7 @@ func (f *Fencing) quorum() bool { return Quorum(f.epoch, f.poll.Replies) }
 func (f *Fencing) decided() bool {
 	config := &f.epoch.Config
 	for _, m := range config.Mirrors.Members {
-		if _, replied := f.poll.Replies[m.Name]; !replied && f.poll.Errors[m.Name] == nil {
+		if !f.poll.HasEnded(m.Name) {
 			return false
 		}
 	}

@@ -31,29 +31,40 @@ func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) (*tru
 // it waits. That fence is no sign of a successor, so cosigners beyond a quorum get only their Grace.
 // It asks the nodes at urls whenever it asks the replicas, and reports whether another's fence closes the newest epoch found.
 func LearnAfterFence(ctx context.Context, client *cosign.Client, chain *trust.Chain, ownFence uint64, urls []string) (_ *trust.Chain, closed bool, _ error) {
-	return learn(ctx, client, chain, ownFence, urls, true)
+	return learner{client, certificates.Follow, urls, ownFence, true}.learn(ctx, chain)
 }
 
 // LearnPromptly is LearnAfterFence for a caller that stopped writes wait for, whoever has fenced. After a fence too it waits only for
-// a quorum, and gives the others their Grace. So if it reports the epoch closed, the caller must have Learn look further meanwhile.
+// a quorum. The other cosigners get their Grace, and then so do the replicas. So an epoch that it reports closed may have a successor.
 func LearnPromptly(ctx context.Context, client *cosign.Client, chain *trust.Chain, urls []string) (_ *trust.Chain, closed bool, _ error) {
-	return learn(ctx, client, chain, 0, urls, false)
+	return learner{client, certificates.Follow, urls, 0, false}.learn(ctx, chain)
 }
 
-func learn(ctx context.Context, client *cosign.Client, chain *trust.Chain, ownFence uint64, urls []string, isPatient bool) (_ *trust.Chain, closed bool, _ error) {
+// A learner looks for the newest epoch.
+type learner struct {
+	client *cosign.Client
+	// follow extends a chain from a node that is no cosigner: a replica, or one at urls.
+	follow    func(ctx context.Context, chain *trust.Chain, url string) *trust.Chain
+	urls      []string
+	ownFence  uint64
+	isPatient bool
+}
+
+func (l learner) learn(ctx context.Context, chain *trust.Chain) (_ *trust.Chain, closed bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	// To cancel a call closes its connection, and the caller's next question would wait for a new one.
+	defer func() { time.AfterFunc(Grace, cancel) }()
 	for {
 		known, e := chain, chain.Current()
 		var fenced atomic.Bool
 		poll := Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (*trust.Chain, error) {
 			ctx, cancel := context.WithTimeout(ctx, learnTimeout)
 			defer cancel()
-			bundle, err := client.Statements(ctx, c, known)
+			bundle, err := l.client.Statements(ctx, c, known)
 			if err != nil {
 				return nil, err
 			}
-			if e.Number != ownFence && bundle.Fence != nil && e.CheckFence(bundle.Fence) == nil {
+			if e.Number != l.ownFence && bundle.Fence != nil && e.CheckFence(bundle.Fence) == nil {
 				fenced.Store(true)
 			}
 			// A bad record proves nothing about the good ones before it.
@@ -64,20 +75,24 @@ func learn(ctx context.Context, client *cosign.Client, chain *trust.Chain, ownFe
 			return longer, nil
 		})
 		var grace time.Duration
-		if e.Number == ownFence {
+		if e.Number == l.ownFence {
 			grace = Grace
 		}
 		isSettled := func() bool {
 			return Quorum(e, poll.Replies) && (!fenced.Load() || longest(known, poll.Replies) != known)
 		}
-		if isPatient {
+		if l.isPatient {
 			poll.Wait(isSettled, grace)
 		} else {
-			poll.waitUnless(isSettled, func() bool { return Quorum(e, poll.Replies) }, Grace)
+			poll.WaitUnless(isSettled, func() bool { return Quorum(e, poll.Replies) }, Grace)
 		}
 		chain = longest(known, poll.Replies)
-		if chain == known && e.Number != ownFence && (isPatient && fenced.Load() || !Quorum(e, poll.Replies)) {
-			chain = learnElsewhere(ctx, known, slices.Concat(e.Config.Replicas, urls))
+		if chain == known && e.Number != l.ownFence && (fenced.Load() || !Quorum(e, poll.Replies)) {
+			wait := elsewhereWait
+			if !l.isPatient && Quorum(e, poll.Replies) {
+				wait = Grace
+			}
+			chain = l.learnElsewhere(ctx, known, wait)
 		}
 		if chain != known {
 			continue
@@ -85,7 +100,7 @@ func learn(ctx context.Context, client *cosign.Client, chain *trust.Chain, ownFe
 		if !Quorum(e, poll.Replies) {
 			return chain, fenced.Load(), fmt.Errorf("%w, so epoch %d may not be the newest", ErrNoQuorum, e.Number)
 		}
-		if unheard := len(e.Config.Cosigners()) - len(poll.Replies); isPatient && fenced.Load() && unheard > 0 {
+		if unheard := len(e.Config.Cosigners()) - len(poll.Replies); l.isPatient && fenced.Load() && unheard > 0 {
 			return chain, true, fmt.Errorf("epoch %d is fenced and %d cosigners did not reply, so it may not be the newest", e.Number, unheard)
 		}
 		return chain, fenced.Load(), nil
@@ -107,15 +122,15 @@ func longest(chain *trust.Chain, replies map[string]*trust.Chain) *trust.Chain {
 // elsewhereWait is all the time that other nodes get. An intruder may run them.
 const elsewhereWait = 10 * time.Second
 
-// learnElsewhere extends a chain from the first of the nodes at some URLs that has a later record.
+// learnElsewhere extends a chain from the first of the other nodes that has a later record.
 // An epoch's cosigners may all have been replaced, and be gone or never have been told.
-func learnElsewhere(ctx context.Context, chain *trust.Chain, urls []string) *trust.Chain {
-	ctx, cancel := context.WithTimeout(ctx, elsewhereWait)
+func (l learner) learnElsewhere(ctx context.Context, chain *trust.Chain, wait time.Duration) *trust.Chain {
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	follow := func(ctx context.Context, url string) (*trust.Chain, error) {
-		return certificates.Follow(ctx, chain, url), nil
+		return l.follow(ctx, chain, url), nil
 	}
-	for answer := range fetch.AtOnce(ctx, urls, follow) {
+	for answer := range fetch.AtOnce(ctx, slices.Concat(chain.Current().Config.Replicas, l.urls), follow) {
 		if answer.Value != chain {
 			return answer.Value
 		}

@@ -31,7 +31,7 @@ func Offers(ctx context.Context, client *cosign.Client, chain *trust.Chain) []*O
 	}
 	quorum := func() bool { return Quorum(e, poll.Replies) }
 	// Writes are stopped, so slow cosigners get their grace only if there has been an offer.
-	poll.waitUnless(func() bool { return quorum() && len(offers()) == 0 }, quorum, Grace)
+	poll.WaitUnless(func() bool { return quorum() && len(offers()) == 0 }, quorum, Grace)
 	return offers()
 }
 

@@ -52,11 +52,11 @@ func Ask[T any](ctx context.Context, whom []trust.Cosigner, ask func(context.Con
 // Wait returns when all have replied or failed, or soon after enough holds, so
 // that a cosigner that hangs costs little. With no grace it returns at once.
 func (p *Poll[T]) Wait(enough func() bool, grace time.Duration) {
-	p.waitUnless(func() bool { return grace == 0 && enough() }, enough, grace)
+	p.WaitUnless(func() bool { return grace == 0 && enough() }, enough, grace)
 }
 
-// waitUnless is Wait, but returns at once when decided holds.
-func (p *Poll[T]) waitUnless(decided, enough func() bool, grace time.Duration) {
+// WaitUnless is Wait, but returns at once when decided holds.
+func (p *Poll[T]) WaitUnless(decided, enough func() bool, grace time.Duration) {
 	var deadline <-chan time.Time
 	for ; p.pending > 0 && !decided(); p.pending-- {
 		if deadline == nil && enough() {
@@ -73,6 +73,12 @@ func (p *Poll[T]) waitUnless(decided, enough func() bool, grace time.Duration) {
 			return
 		}
 	}
+}
+
+// HasEnded reports whether a cosigner's reply or failure has arrived.
+func (p *Poll[T]) HasEnded(name string) bool {
+	_, replied := p.Replies[name]
+	return replied || p.Errors[name] != nil
 }
 
 // Quorum reports whether a quorum of e's witnesses is among the names.

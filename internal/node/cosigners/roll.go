@@ -103,10 +103,9 @@ func (r *Roll) NotKnowing(lines int, patience time.Duration) []string {
 func (g *RollGroup) behind(lines, allowed int, patience time.Duration) []string {
 	list := func() (names, certain []string) {
 		for _, c := range g.Members {
-			status, replied := g.Replies[c.Name]
-			if !c.Stock && status.Lines < lines {
+			if !c.Stock && g.Replies[c.Name].Lines < lines {
 				names = append(names, c.Name)
-				if replied || g.Errors[c.Name] != nil {
+				if g.HasEnded(c.Name) {
 					certain = append(certain, c.Name)
 				}
 			}
@@ -117,7 +116,7 @@ func (g *RollGroup) behind(lines, allowed int, patience time.Duration) []string 
 		names, certain := list()
 		return len(names) <= allowed || len(certain) > allowed
 	}
-	g.waitUnless(decided, func() bool { return true }, patience)
+	g.WaitUnless(decided, func() bool { return true }, patience)
 	switch names, certain := list(); {
 	case len(certain) > allowed: // the others were not waited for, and may be fine
 		return certain

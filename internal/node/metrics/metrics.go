@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"regexp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,7 +23,12 @@ type Registry struct {
 // New returns a registry with the process's own metrics. The names of its gauges begin with prefix.
 func New(prefix string) *Registry {
 	r := &Registry{prometheus.NewRegistry(), prefix}
-	r.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	// Resident memory swings with the collector's cycle, so only the live heap shows a slow leak.
+	live := collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile(`^/gc/heap/live:bytes$`)}
+	r.MustRegister(
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(live)),
+	)
 	return r
 }
 

@@ -22,7 +22,7 @@
 //   - `branches/NNN-before-epoch-E/`: A log that it set aside, as evidence. Each is an archive that `cadastre
 //     audit` can read; its documents stay with the mirror's own. The mirror neither serves nor deletes them, so
 //     give them to a recovery that lacks entries.
-//   - `history/`: An index, with which it answers histories for new replicas. It stops growing while under 1 GiB
+//   - `history/`: An index, with which it answers histories for new replicas and members. It stops growing while under 1 GiB
 //     is free. It may be deleted at any time, and must be after an intrusion on the mirror.
 //   - `bases/`: The trustees' vouches and bases. It may be deleted at any time.
 //   - `erasures/`: Statements on erasures. `*.alleged` only withhold.
@@ -57,6 +57,8 @@
 //   - `GET /archive/witnessed` | none | The file `witnessed`, or 404.
 //   - `GET /archive/history/v1?q=Q&before=B&limit=L&epoch=E&size=N&root=HEX`, signed | none | A binary page of
 //     history in that tree. 503 if it lacks that tree or epoch.
+//   - `POST /v1/excerpt?root=HEX` | As at a replica (docs/spec/answers.md). | The same, on at most a quarter of
+//     the cores. 422 unless its saved log begins with that tree. 429 if the caller's address has 1,024 open.
 //   - `POST /add-documents`, signed by the log key | A pack of documents, at most 16 MiB. | Empty, once they are
 //     on disk. At most 2 GiB may wait for entries that name them.
 //   - `POST /add-verdicts?at=A&size=N`, signed by the log key | The part from byte A on of a recovery's verdicts,

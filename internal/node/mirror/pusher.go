@@ -165,7 +165,7 @@ func (p *Pusher) Push(ctx context.Context, r Round) ([]byte, error) {
 }
 
 // likelySize returns where a mirror's log most likely ends, as a new leader
-// comes to feed it s. Finding out for certain takes up to seven round trips.
+// comes to feed it s. Finding out for certain takes four round trips.
 func (r Round) likelySize(s *checkpoint.Signed) (size uint64, ok bool) {
 	saved, err := checkpoint.Parse(r.Previous)
 	if err != nil || saved.Origin != s.Origin || saved.Size > s.Size {
@@ -357,6 +357,7 @@ func (p *Pusher) align(ctx context.Context, r Round, s *checkpoint.Signed) error
 			return overlap{}, err
 		}
 		limit := min(theirs.Size(), s.Size)
+		theirs.FetchEdge(limit)
 		common, err := merkle.CommonPrefix(r.Log, theirs, limit)
 		return overlap{common, limit}, err
 	})

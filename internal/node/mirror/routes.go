@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/node/recipient"
@@ -47,7 +48,7 @@ const uploadRoom = witness.UploadRoom + 32<<20
 func (m *Mirror) Handler() http.Handler {
 	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey }).OnlyAt(m.config.Key.Public())
 	port := leaderApart(logKey, witness.NewPort(uploadRoom, m.tables(logKey)...))
-	return apart(basestore.Path, m.bases.Handler(), apart(mailbox.Path, m.mailbox.Handler(), port))
+	return apart(basestore.Path, m.bases.Handler(), apart(mailbox.Path, m.mailbox.Handler(), apart(api.PathExcerpt, m.excerpts(), port)))
 }
 
 // apart takes the calls under a path aside, before any other is counted or given a turn. Their handler has limits of its own.

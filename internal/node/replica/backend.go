@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -67,8 +68,12 @@ func (r *Replica) View() *server.View {
 	return r.view.Load()
 }
 
-// Stalled implements server.Backend. The checkpoint that a replica loads at its start does not show that any are coming.
-func (r *Replica) Stalled() bool { return r.isQuiet() || !r.raftStatus().EverLed }
+// Stalled implements server.Backend. A checkpoint that no leader brought, as from the disk or the cosigners,
+// does not show that any are coming.
+func (r *Replica) Stalled() bool {
+	status := r.raftStatus()
+	return r.isQuiet() || status.Leader == 0 && (!status.EverLed || time.Since(status.Since) >= quietAfter)
+}
 
 // ReadHashes implements server.Backend.
 func (r *Replica) ReadHashes(indexes []int64) ([]tlog.Hash, error) {

@@ -46,8 +46,7 @@ func TestAReplicaThatRestartsAloneServesAFencedEpochsLastRound(t *testing.T) {
 // leaveAnUnheardRound kills the leader before it gets a round's cosignatures, and keeps any other from asking for them.
 func (g *registry) leaveAnUnheardRound() (leader int, last uint64) {
 	leader, _, _ = g.openTwoRounds()
-	last = (*g.at(leader).line.Load())[1].size()
-	g.killWithNoteUnderWay(leader)
+	last = g.killWithNoteUnderWay(leader)
 	g.intercept.Store(new(func(_ string, req *http.Request) bool {
 		_, err := gate.ParseAdvance(peek(req))
 		return err != nil

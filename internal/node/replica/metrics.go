@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"meridian.example/cadastre/api"
@@ -20,7 +19,6 @@ type meters struct {
 
 func newMetrics(r *Replica) *meters {
 	registry := metrics.New("cadastre_")
-	registry.MustRegister(collectors.NewGoCollector())
 	auto := promauto.With(registry)
 	gauge := func(name, help string, value func(api.Status) float64) {
 		registry.Gauge(name, help, func() float64 { return value(r.Status()) })

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/node/replica/lead"
 	"meridian.example/cadastre/internal/node/server"
@@ -56,16 +57,20 @@ func (g *registry) openTwoRounds() (leader int, first, second server.Submission)
 }
 
 // killWithNoteUnderWay has the witnesses get an escrowed note after its leader's death, and before any call of the next leader.
-func (g *registry) killWithNoteUnderWay(leader int) {
+// It returns that note's size. The note is the first that the leader sends, since the later round's can follow at once.
+func (g *registry) killWithNoteUnderWay(leader int) uint64 {
 	var note atomic.Pointer[gate.Step]
 	var dead atomic.Bool
-	saved := g.at(leader).savedSize()
+	saved, first := g.at(leader).savedSize(), g.firstOpenRound()
 	g.intercept.Store(new(func(_ string, req *http.Request) bool {
 		advance, err := gate.ParseAdvance(peek(req))
 		if escrowsBeyond(saved, req) {
-			note.Store(advance.Escrowed)
+			note.CompareAndSwap(nil, advance.Escrowed)
 		}
-		return err != nil || dead.Load() && advance.Vote == nil
+		if err == nil && note.Load() == nil { // a starved leader may have to get the earlier round's votes again
+			return advance.Vote != nil && advance.Vote.Note.Size <= first
+		}
+		return err != nil || dead.Load() && advance.Vote == nil && !escrowsBeyond(note.Load().Note.Size, req)
 	}))
 	g.eventually("the leader sends the note", func() bool { return note.Load() != nil })
 	step := gate.Step{Note: note.Load().Note}
@@ -82,6 +87,35 @@ func (g *registry) killWithNoteUnderWay(leader int) {
 		_, err := client.Advance(g.t.Context(), w, epoch, gate.AdvanceRequest{Escrowed: &step})
 		check(g.t, err)
 	}
+	return step.Note.Size
+}
+
+// keepVotesFromMirror fails the calls that would have the mirror cosign more than so many entries.
+func (g *registry) keepVotesFromMirror(most func() uint64) {
+	g.answerFor.Store(new(func(w http.ResponseWriter, req *http.Request) bool {
+		if req.URL.Path != "/add-votes" {
+			return false
+		}
+		votes, err := checkpoint.Parse(peek(req))
+		isKept := err == nil && votes.Size > most()
+		if isKept {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return isKept
+	}))
+}
+
+// firstOpenRound returns the size of the earliest round that a leader has yet to save. With none, it sets no bound.
+func (g *registry) firstOpenRound() uint64 {
+	size := uint64(checkpoint.MaxSize)
+	for i := range g.peers {
+		if r := g.at(i); r != nil && r.leader.Load() != nil {
+			if line := *r.line.Load(); len(line) > 1 {
+				size = min(size, line[1].size())
+			}
+		}
+	}
+	return size
 }
 
 func TestEarlierOfTwoOpenRoundsIsSavedByItself(t *testing.T) {
@@ -90,17 +124,21 @@ func TestEarlierOfTwoOpenRoundsIsSavedByItself(t *testing.T) {
 	for name, killed := range map[string]bool{"by its leader": false, "by the next": true} {
 		t.Run(name, func(t *testing.T) {
 			g := newRegistry(t, 3)
+			g.keepVotesFromMirror(g.firstOpenRound)
 			leader, first, second := g.openTwoRounds()
 			other, earlier := (leader+1)%3, (*g.at(leader).line.Load())[1].size()
+			g.keepVotesFromMirror(func() uint64 { return earlier })
 			if killed {
 				g.killWithNoteUnderWay(leader)
 			}
-			g.intercept.Store(new(func(_ string, req *http.Request) bool { return req.URL.Path != "/add-votes" }))
+			// A starved leader may have yet to bring the mirror the earlier round's votes. The next one must do without.
+			g.intercept.Store(new(func(_ string, req *http.Request) bool { return !killed || req.URL.Path != "/add-votes" }))
 			saved := g.save(other, first)
 			if size := g.at(other).savedSize(); size != earlier {
 				t.Fatalf("size %d is saved, and the mirror has cosigned only %d", size, earlier)
 			}
 			g.silence()
+			g.answerFor.Store(nil)
 			g.hold(saved, g.save(other, second), g.save(other, g.fresh()))
 		})
 	}

@@ -19,7 +19,6 @@ type account struct {
 	work                 *rate.Limiter
 	cores, disk, mirrors *semaphore.Weighted
 	hashes               *semaphore.Weighted // reads of the log that lookups wait for
-	excerpts             *semaphore.Weighted
 	pending              *semaphore.Weighted
 	memory               *semaphore.Weighted
 }
@@ -57,14 +56,13 @@ func (l *accountTable) open(address netip.Prefix) *account {
 	}
 	if a == nil {
 		a = &account{
-			work:     rate.NewLimiter(rate.Limit(l.limits.Rate), l.limits.Rate),
-			cores:    semaphore.NewWeighted(int64(l.limits.CoresPerAddress)),
-			disk:     semaphore.NewWeighted(int64(l.limits.DiskReadsPerAddress)),
-			hashes:   semaphore.NewWeighted(int64(l.limits.DiskReadsPerAddress)),
-			mirrors:  semaphore.NewWeighted(questionsPerAddress),
-			excerpts: semaphore.NewWeighted(excerptsPerAddress),
-			pending:  semaphore.NewWeighted(int64(l.limits.PendingPerAddress)),
-			memory:   semaphore.NewWeighted(l.limits.MemoryPerAddress),
+			work:    rate.NewLimiter(rate.Limit(l.limits.Rate), l.limits.Rate),
+			cores:   semaphore.NewWeighted(int64(l.limits.CoresPerAddress)),
+			disk:    semaphore.NewWeighted(int64(l.limits.DiskReadsPerAddress)),
+			hashes:  semaphore.NewWeighted(int64(l.limits.DiskReadsPerAddress)),
+			mirrors: semaphore.NewWeighted(questionsPerAddress),
+			pending: semaphore.NewWeighted(int64(l.limits.PendingPerAddress)),
+			memory:  semaphore.NewWeighted(l.limits.MemoryPerAddress),
 		}
 		l.accounts[address] = a
 	}

@@ -11,10 +11,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/excerpt"
 )
 
-// excerptsPerAddress is an address's share of the riders of the index's sweep.
-const excerptsPerAddress = 16
-
-// excerpt charges only for the request. The sweep keeps to its share of the cores, whoever rides it.
+// excerpt charges only for the request. The sweep keeps to its share of the cores and the memory, whoever rides it.
 func (s *Server) excerpt(ctx *fasthttp.RequestCtx) error {
 	return withBody(ctx, excerpt.MaxRequestBytes, func(body []byte) error {
 		c := connOf(ctx.Conn())
@@ -32,24 +29,23 @@ func (s *Server) excerpt(ctx *fasthttp.RequestCtx) error {
 			return failure(api.CodeNotFound, "this server keeps no log to search; ask another")
 		case q.Size > v.Number.Size:
 			return failure(api.CodeBadRequest, "the log has %d entries, and not %d: give a checkpoint that has them as min", v.Number.Size, q.Size)
-		case !c.excerpts.TryAcquire(1):
-			return errNoTurn
 		}
-		// The request stays in memory for the whole ride, and takes more there than in its body.
-		held := 16*len(q.Left) + 128*len(q.Wants)
-		if !c.reserve(held) {
-			c.excerpts.Release(1)
-			return errMemory
+		if err := OnCore(ctx.Conn(), func() error {
+			if !s.index.CanBegin(q) {
+				return failure(api.CodeBusy, "this server is still fetching or mending its log; ask a mirror, or try later")
+			}
+			return nil
+		}); err != nil {
+			return err
 		}
-		release := func() { c.excerpts.Release(1); c.release(held) }
-		rider, err := s.index.Board(q)
+		q.OnlyIndexes = ctx.QueryArgs().Has(excerpt.IndexesParameter)
+		rider, err := s.index.Board(q, addressOf(c.RemoteAddr()).Addr())
 		if err != nil {
-			release()
 			return failure(api.CodeBusy, "%v", err)
 		}
 		ctx.SetContentType(typeBinary)
+		ctx.Response.Header.Set(excerpt.BufferingHeader, "no")
 		ctx.SetBodyStreamWriter(func(w *bufio.Writer) {
-			defer release()
 			_ = rider.Ride(c.open, &longReply{w, c, s.limits.Transfer}) // The client has gone.
 		})
 		return nil

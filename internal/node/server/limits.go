@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"runtime"
-	"syscall"
 	"time"
 )
 
@@ -77,14 +76,4 @@ func (l Limits) withDefaults() Limits {
 	l.Idle = cmp.Or(l.Idle, 2*time.Minute)
 	l.Submit = cmp.Or(l.Submit, 10*time.Second)
 	return l
-}
-
-// spareDescriptors keeps a quarter of the process's file descriptors from
-// clients, for the log and the links to other nodes.
-func spareDescriptors() int {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return 768
-	}
-	return int(min(limit.Cur, 1<<30) * 3 / 4)
 }

@@ -7,23 +7,21 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
+	nodemetrics "meridian.example/cadastre/internal/node/metrics"
 	"meridian.example/cadastre/internal/node/witness/gate"
 )
 
 type metrics struct {
-	registry        *prometheus.Registry
+	registry        *nodemetrics.Registry
 	calls, advances *prometheus.HistogramVec
 	complain        rate.Sometimes // anyone can replay a checkpoint with a bad proof
 }
 
 func newMetrics(s *Store) *metrics {
-	m := &metrics{registry: prometheus.NewRegistry(), complain: rate.Sometimes{Interval: 10 * time.Second}}
-	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m := &metrics{registry: nodemetrics.New("cadastre_witness_"), complain: rate.Sometimes{Interval: 10 * time.Second}}
 	auto := promauto.With(m.registry)
 	timer := func(name, call string) *prometheus.HistogramVec {
 		return auto.NewHistogramVec(prometheus.HistogramOpts{
@@ -36,8 +34,7 @@ func newMetrics(s *Store) *metrics {
 		return m
 	}
 	gauge := func(name, help string, value func(gate.Gate) uint64) {
-		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "cadastre_witness_" + name, Help: help},
-			func() float64 { return float64(value(s.State())) })
+		m.registry.Gauge(name, help, func() float64 { return float64(value(s.State())) })
 	}
 	one := map[bool]uint64{true: 1}
 	gauge("epoch", "The newest epoch accepted.", func(g gate.Gate) uint64 { return g.Chain.Current().Number })
@@ -56,6 +53,4 @@ func observe(calls *prometheus.HistogramVec, start time.Time, err error) {
 	calls.WithLabelValues(strconv.Itoa(status)).Observe(time.Since(start).Seconds())
 }
 
-func (m *metrics) handler() http.Handler {
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 2, DisableCompression: true})
-}
+func (m *metrics) handler() http.Handler { return m.registry.Handler() }

@@ -10,8 +10,12 @@ import (
 	"time"
 )
 
-// maxConnectionsPerHost leaves room for a thousand witnesses behind one address.
-const maxConnectionsPerHost = 2048
+const (
+	// maxConnectionsPerHost leaves room for a thousand witnesses behind one address.
+	maxConnectionsPerHost = 2048
+	// MaxLongCalls leaves a host half of those, since behind a proxy the leader is the same host as every stranger.
+	MaxLongCalls = maxConnectionsPerHost / 2
+)
 
 // ServeHTTP runs an HTTP server with limits on time, headers and connections, and
 // lets open requests finish when ctx ends.
@@ -23,7 +27,7 @@ func ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler,
 		WriteTimeout:      70 * time.Second,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    8 << 10,
-		ConnState:         (&hostCounts{open: map[string]int{}}).track,
+		ConnState:         new(hostCounts).track,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	failed := make(chan error, 1)
@@ -59,22 +63,39 @@ type hostCounts struct {
 	open map[string]int
 }
 
-func (h *hostCounts) track(conn net.Conn, state http.ConnState) {
-	if state != http.StateNew && state != http.StateClosed && state != http.StateHijacked {
-		return
-	}
-	host := hostOf(conn.RemoteAddr().String())
+// add returns the new count of the host at a socket address.
+func (h *hostCounts) add(socket string, n int) int {
+	host := hostOf(socket)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if state == http.StateNew {
-		h.open[host]++
-		if h.open[host] > maxConnectionsPerHost {
-			_ = conn.Close()
-		}
-		return
+	if h.open == nil {
+		h.open = map[string]int{}
 	}
-	h.open[host]--
-	if h.open[host] == 0 {
+	if h.open[host] += n; h.open[host] == 0 {
 		delete(h.open, host)
 	}
+	return h.open[host]
+}
+
+func (h *hostCounts) track(conn net.Conn, state http.ConnState) {
+	switch {
+	case state == http.StateClosed || state == http.StateHijacked:
+		h.add(conn.RemoteAddr().String(), -1)
+	case state == http.StateNew && h.add(conn.RemoteAddr().String(), 1) > maxConnectionsPerHost:
+		_ = conn.Close()
+	}
+}
+
+// LongCalls counts the calls that anyone can keep open for minutes. The zero value is ready.
+type LongCalls struct{ counts hostCounts }
+
+// Admit counts a call until done is called, or refuses it if its host has MaxLongCalls open.
+func (l *LongCalls) Admit(w http.ResponseWriter, r *http.Request) (done func(), _ error) {
+	done = func() { l.counts.add(r.RemoteAddr, -1) }
+	if l.counts.add(r.RemoteAddr, 1) > MaxLongCalls {
+		done()
+		w.Header().Set("Connection", "close") // or it would keep one all the same
+		return nil, errNoTurn
+	}
+	return done, nil
 }

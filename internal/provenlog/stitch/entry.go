@@ -25,6 +25,17 @@ func (r *Reader) Entry(index uint64) []byte {
 	return bytes.Clone(r.nearEntries[index-r.near.First])
 }
 
+// EntryInTurn is Entry for a caller who reads on from there. It takes a chunk at once, where Entry would wait for 256 tiles one after another.
+func (r *Reader) EntryInTurn(index uint64) []byte {
+	if at := (Span{index, index + 1}); index < r.tree.size && !r.inTurn.Contains(at) {
+		c := r.Chunk(index / ChunkSize)
+		if r.inTurn = c.Span; c.Unheld == nil { // A huge one is left to Entry.
+			r.near, r.nearEntries = c.Span, c.Entries
+		}
+	}
+	return r.Entry(index)
+}
+
 // Prove returns an entry as Entry does, with its proof of inclusion. One reading of its tile serves both.
 func (r *Reader) Prove(index uint64) (logged []byte, proof []Hash, err error) {
 	t, tile := r.tree, tileOf(index)

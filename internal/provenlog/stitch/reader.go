@@ -42,6 +42,8 @@ type Reader struct {
 	// The entries that Entry read last.
 	near        Span
 	nearEntries [][]byte
+	// inTurn is the chunk that EntryInTurn read last.
+	inTurn Span
 }
 
 // NewReader returns a reader of the tree's entries.

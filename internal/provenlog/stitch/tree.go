@@ -51,6 +51,9 @@ func (p *Pool) Prove(size uint64, root Hash, effort Effort) *Tree {
 	if size == 1 && !slices.ContainsFunc(p.guesses(node, effort), func(g guess) bool { return g.hash == root }) {
 		return nil
 	}
+	if at := slices.IndexFunc(p.order, func(i int) bool { return covers(p.sources[i], node) }); at >= 0 {
+		p.fetchEdge(p.order[at], size)
+	}
 	for node.Len() > 1 {
 		children, ok := p.split(node, want, effort)
 		if !ok {

@@ -175,7 +175,10 @@ func (s *Sequence) applyTogether(w *Work, before uint64) {
 	if v != nil {
 		v.effects, v.period = w.Effects, before
 	}
+	reach, stop := openAhead(s.alone.state, w)
+	defer stop()
 	for i := range w.steps {
+		reach(i)
 		st := &w.steps[i]
 		index := w.indexOf(st.ref)
 		if s.Progress != nil && i%groupSize == 0 {

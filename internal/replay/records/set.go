@@ -6,7 +6,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -51,13 +50,6 @@ func newEmptySet(plan *stage.Plan, base *state.State, effects stage.Effects, roo
 
 func (all *Set) liesOverBase() bool { return all.shards[0].base != nil }
 
-// baseRecords is about how many the base has.
-func (all *Set) baseRecords() (count int64) {
-	const every = 128
-	all.base.SampleRecords(every, func(number.Range) { count += every })
-	return count
-}
-
 func (all *Set) each(do func(*Shard)) {
 	var doing sync.WaitGroup
 	for _, s := range all.shards {
@@ -69,7 +61,7 @@ func (all *Set) each(do func(*Shard)) {
 // Expect is told how many entries will follow. To take one record from the base costs as much as
 // to take ten in a pass over all of them. So if many will be needed, and all fit, it takes them now.
 func (all *Set) Expect(entries uint64) {
-	count := all.baseRecords()
+	count := all.base.AboutRecords()
 	if _, spare := all.gauge.read(); count < 6*int64(entries) && 2*count*eachAdopted < spare {
 		all.adoptAll(int(count))
 	}
@@ -110,7 +102,7 @@ func (all *Set) makeRoom() error {
 	if _, spare := all.gauge.read(); spare >= 0 { // another shard was first
 		return nil
 	}
-	base, err := all.newBuilder().BuildWith(source{all, func(_ *reader, _ *record, packed rules.Record, _ *entry.Name) rules.Record { return packed }})
+	base, err := all.newBuilder().BuildWith(all.Uncut())
 	if err == nil {
 		all.Rebase(base)
 	}

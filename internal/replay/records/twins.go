@@ -35,7 +35,7 @@ func (all *Set) Fork(plan *stage.Plan, index, entries uint64, effects stage.Effe
 	}
 	used, spare := all.gauge.read()
 	if spare -= used * 3 / 2; all.liesOverBase() {
-		spare -= 2 * eachAdopted * min(int64(entries), all.baseRecords())
+		spare -= 2 * eachAdopted * min(int64(entries), all.base.AboutRecords())
 	}
 	if spare < 0 {
 		return nil, nil

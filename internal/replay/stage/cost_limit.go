@@ -92,6 +92,14 @@ func (l *CostLimit) AddCounted(c Cost, largestCut int64) {
 	l.AllowsCuts(0, largestCut)
 }
 
+// Forget takes back all that was counted.
+func (l *CostLimit) Forget() {
+	l.reads.Store(0)
+	l.bytes.Store(0)
+	l.largestCut.Store(0)
+	l.spent.Store(false)
+}
+
 func (l *CostLimit) add(c Cost) {
 	if c.Reads > 0 && l.reads.Add(c.Reads) > l.Allowance.Reads {
 		l.spent.Store(true)

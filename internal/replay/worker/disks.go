@@ -7,9 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/store/archive/stored"
@@ -37,18 +37,11 @@ func describeDisk(dir string) diskInfo {
 	files, _ := os.ReadDir(archive.LogDir(dir)) // the audit reports one that does not open
 	for _, f := range files {
 		if info, err := f.Info(); err == nil {
-			fmt.Fprintln(hash, f.Name(), info.Size(), info.ModTime().UnixNano(), inode(info))
+			fmt.Fprintln(hash, f.Name(), info.Size(), info.ModTime().UnixNano(), durable.Inode(info))
 		}
 	}
 	d.Identity = string(hash.Sum(nil))
 	return d
-}
-
-func inode(info os.FileInfo) uint64 {
-	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-		return stat.Ino
-	}
-	return 0
 }
 
 func (s *Server) describeDisks() (disks []diskInfo) {

@@ -1,10 +1,11 @@
 package worker
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"sync"
+
+	"meridian.example/cadastre/internal/base/durable"
 )
 
 // A keeper holds bytes until it is closed: in memory up to a limit, and then on disk.
@@ -52,13 +53,9 @@ func (k *keeper) reserve(length int) (kept, error) {
 		return kept{}, os.ErrClosed
 	}
 	if k.file == nil {
-		file, err := os.CreateTemp(k.dir, ".replay-*")
+		file, err := durable.CreateUnnamed(k.dir)
 		if err != nil {
 			return kept{}, err
-		}
-		// With no name it takes no room after a crash.
-		if err := os.Remove(file.Name()); err != nil {
-			return kept{}, errors.Join(err, file.Close())
 		}
 		k.file = file
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,19 +63,21 @@ func OpenShown(ctx context.Context, chain *trust.Chain, location string, key *si
 		return openDirectory(location)
 	}
 	r := NewRemote(location, key, fetch.NewRoute(ctx, defaultClient)).admitAsIn(chain)
-	// The checkpoints come first, so that the log covers them.
 	var witnessed []byte
-	var witnessedErr error
+	var log *tiles.Client
+	var witnessedErr, err error
 	var beside sync.WaitGroup
+	beside.Go(func() { log, err = tiles.Dial(ctx, r.URL+logPrefix, r.client) })
 	beside.Go(func() { witnessed, witnessedErr = r.Get(ctx, WitnessedPath, maxReply) }) // Only a mirror has one.
 	note, noteErr := tiles.AskCheckpoint(ctx, func() ([]byte, error) { return r.Get(ctx, checkpointPath, maxReply) })
 	beside.Wait()
-	var shown checkpoint.Number
-	if signed, err := checkpoint.Parse(note); err == nil {
-		shown = trust.NumberOf(signed.Checkpoint)
+	shown := numberIn(note)
+	// The log must cover the checkpoints, and may have grown since it gave its size.
+	if size = max(size, shown.Size); err == nil && log.Size() < max(size, numberIn(witnessed).Size) {
+		log, err = tiles.DialShown(ctx, r.URL+logPrefix, r.client, size)
 	}
-	log, err := tiles.DialShown(ctx, r.URL+logPrefix, r.client, max(shown.Size, size))
-	if err != nil {
+	// The size may have come in time and a checkpoint not, and the copy could then read nothing more.
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return nil, err
 	}
 	records := func() ([][]byte, error) { return r.records(ctx, shown.Epoch) }
@@ -88,6 +91,15 @@ func OpenShown(ctx context.Context, chain *trust.Chain, location string, key *si
 		documents:  remoteDocuments{ctx, r},
 		client:     r.client,
 	}, nil
+}
+
+// numberIn returns the number of a note's checkpoint, unverified, or zero if it has none.
+func numberIn(note []byte) checkpoint.Number {
+	signed, err := checkpoint.Parse(note)
+	if err != nil {
+		return checkpoint.Number{}
+	}
+	return trust.NumberOf(signed.Checkpoint)
 }
 
 func openDirectory(dir string) (*Copy, error) {

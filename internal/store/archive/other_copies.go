@@ -54,11 +54,19 @@ func (o *otherCopies) load() error {
 	locations, err := ReadCopies(o.ownDir)
 	o.mu.Lock()
 	o.locations = locations
-	o.directories = keepOpen(slices.DeleteFunc(slices.Clone(locations), IsURL))
 	peers, key := o.peerURLs, o.key
 	o.mu.Unlock()
+	o.release()
 	o.setPeers(peers, key)
 	return err
+}
+
+// release lets go of the directories until they are next needed, so that their disks
+// can be unmounted. The collector closes their files, once no reader has them.
+func (o *otherCopies) release() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.directories = keepOpen(slices.DeleteFunc(slices.Clone(o.locations), IsURL))
 }
 
 // keepOpen returns a function that gives the directories which open. One that does not

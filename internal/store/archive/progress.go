@@ -118,6 +118,7 @@ func (a *Archive) reviewProgress() {
 	if p.checked && !p.all && len(p.some) == 0 && p.expected == 0 && !inDoubt && !p.filled {
 		p.filled = true
 		a.filling.end()
+		a.others.release()
 	}
 	complete := p.filled && !lacks
 	if complete && !p.announced {

@@ -31,7 +31,7 @@ func TestTheDailyCheckReadsTheDiskAndNotItsCache(t *testing.T) {
 	durable.Sync(pack)
 	durable.DropCachedIn(DocumentDir(dir))
 	if !readsDisk(func() { _, _ = os.ReadFile(pack.Name()) }) {
-		t.Skip("the temporary directory is not on a disk whose reads are counted")
+		t.Skip("the temporary directory is not on a disk whose reads are counted") // Many systems keep it in memory, which nothing installed can mend.
 	}
 	synctest.Test(t, func(t *testing.T) {
 		a := open(t, dir, Options{})

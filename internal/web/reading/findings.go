@@ -109,10 +109,10 @@ func (f *findings) show(p plan, called names) Changes {
 		c.Proven = append(c.Proven, called.in(b.Vouched(), []entry.HolderID{b.Holder}))
 		ofEntries := *b
 		if ofEntries.Assignments = false; b.Assignments { // They can alter a mark, and hide no entry.
-			c.NotProven = append(c.NotProven, "That every change to the country of an imported assignment is marked for you to look at. Only the replicas list those assignments.")
+			c.NotProven = append(c.NotProven, "That every change to the country of an imported assignment is marked for you to look at. Only the replicas or mirrors list those assignments.")
 		}
 		for _, gap := range ofEntries.Gaps() {
-			gaps = append(gaps, sentence("only the replicas list "+gap))
+			gaps = append(gaps, sentence("only the replicas or mirrors list "+gap))
 		}
 	}
 	if f.reached.Next > firstRead {

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/store/archive/stored"
@@ -40,7 +41,7 @@ type chunk struct {
 }
 
 // newChunkReader reads those of a log of this size that have no hole.
-func (r *reader) newChunkReader(mirror string, log *tiles.Client, sieve *filter.Sieve, size uint64) *chunkReader {
+func (r *reader) newChunkReader(ctx context.Context, mirror string, log *tiles.Client, sieve *filter.Sieve, size uint64) *chunkReader {
 	// Reads that are under way may outlast the reader's present records.
 	chain := r.chain
 	claimed := func(n uint64) (merkle.Hash, bool) {
@@ -50,7 +51,9 @@ func (r *reader) newChunkReader(mirror string, log *tiles.Client, sieve *filter.
 		hash, err := log.Hash(segment.ChunkLevel, n)
 		return hash, err == nil
 	}
-	fetcher := stored.NewFetcher([]*stored.Source{stored.Node(mirror, r.http)}, claimed)
+	// Unless the link is measured, a few chunks at once run out of time on a narrow one, and come again as tiles.
+	fetcher := stored.NewFetcher([]*stored.Source{stored.Node(mirror, fetch.NewRoute(fetch.Share(ctx), r.http))}, claimed)
+	fetcher.NoHints = true
 	return &chunkReader{fetcher: fetcher, sieve: sieve, end: size / segment.ChunkSize}
 }
 

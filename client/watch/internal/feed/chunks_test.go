@@ -2,16 +2,19 @@ package feed
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/fetch/fetchtest"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logtest"
@@ -77,4 +80,33 @@ func TestWholeChunksShowWhatTilesDoAndCannotHideAChange(t *testing.T) {
 	if seen, err := watch(log, true); err == nil {
 		t.Errorf("a mirror that hid a change was believed: %v", seen)
 	}
+}
+
+func TestChunksCrossANarrowLinkOnceAndWithoutTheirHints(t *testing.T) {
+	testenv.Slow(t)
+	log, random := make([][]byte, 2*segment.ChunkSize), rand.NewChaCha8([32]byte{})
+	for i := range log {
+		log[i] = make([]byte, 16)
+		_, _ = random.Read(log[i])
+	}
+	dir := t.TempDir()
+	a, err := archive.Open(dir, archive.Options{})
+	logtest.Must(t, err)
+	logtest.Must(t, errors.Join(a.Log.Append(log), a.Close()))
+	a, err = archive.Open(dir, archive.Options{})
+	logtest.Must(t, err)
+	defer a.Close()
+	tree, chain := checkpoint.Tree{Size: uint64(len(log)), Root: merkle.RootOf(log, 0, nil)}, trusttest.Found(t, trusttest.Founding(4, 3, 1))
+	synctest.Test(t, func(t *testing.T) {
+		narrow := fetchtest.New(160 << 10) // The two chunks take 13 s together.
+		narrow.Spares = func(r *http.Request) bool {
+			if strings.Contains(r.URL.Path, "/entries/") || strings.HasSuffix(r.URL.Path, ".hints") {
+				t.Errorf("it asks for %s", r.URL)
+			}
+			return !strings.HasSuffix(r.URL.Path, ".seg")
+		}
+		r := &reader{http: narrow.Client(a.Handler(nil)), chain: chain}
+		_, err := r.read(t.Context(), "http://127.0.0.1", filter.NewSieve(), tree.Size, tree)
+		logtest.Must(t, err)
+	})
 }

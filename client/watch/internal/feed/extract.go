@@ -23,7 +23,7 @@ import (
 // With its proof an entry takes as many bytes as provenCost do in the log. Up to fewEntries, that hardly matters.
 const provenCost, fewEntries = 3, 8192
 
-var errAwaited = errors.New("the replicas have yet to give all of the past, and no event is reported or lost meanwhile")
+var errAwaited = errors.New("the replicas and mirrors have yet to give all of the past, and no event is reported or lost meanwhile")
 
 // An Interest says which of a base's entries a reader needs: those that name a holder, and others' at the numbers that it watches.
 type Interest struct {
@@ -41,7 +41,7 @@ type Basis struct {
 	trust.SignedBase
 	// Named is how many entries the base counts for the holder.
 	Named uint64
-	// Unproven, Assignments and Junk are where only the replicas say that nothing is left out. Junk counts the malformed
+	// Unproven, Assignments and Junk are where only a replica or two mirrors say that nothing is left out. Junk counts the malformed
 	// entries in epochs of older rules: one may be a change that only later rules know, which a watch shows.
 	Unproven    []Stretch
 	Assignments bool
@@ -80,14 +80,14 @@ func (f *Feed) dropExtract() {
 	}
 }
 
-// Abridge has a new feed take the first entries of the log from the count and the carry of a base, and the replicas' indexes.
+// Abridge has a new feed take the first entries of the log from the count and the carry of a base, and the replicas' or mirrors' indexes.
 // It tries those that Vouched returned, and returns a Basis for each interest. If it fails, the feed reads the whole log.
 func (f *Feed) Abridge(ctx context.Context, vouched []trust.SignedBase, interests []Interest) (_ []Basis, failures error) {
 	head := f.required
 	for _, signed := range vouched {
 		b, err := f.openBase(ctx, signed, head)
 		if err == nil {
-			x := f.newExtractor(b, head.Number, f.config.Client.Dir(), tidy(f.config.Client.Replicas()))
+			x := f.newExtractor(b, head.Number, f.config.Client.Dir(), sourcesOf(tidy(f.config.Client.Replicas()), f.Mirrors()))
 			var found []Basis
 			if found, err = x.extract(ctx, interests); err == nil {
 				f.extract = &extract{b.Tree.Size, x.shelf}
@@ -113,13 +113,15 @@ type extractor struct {
 	// verdicts are the carry's, on the shelf's entries.
 	verdicts map[uint64]*verdict.Verdict
 	junk     uint64
+	// unchecked are the searches that no count has shown to be complete.
+	unchecked []*search
 }
 
-func (f *Feed) newExtractor(b *base, head checkpoint.Number, dir string, replicas []string) *extractor {
+func (f *Feed) newExtractor(b *base, head checkpoint.Number, dir string, sources []source) *extractor {
 	return &extractor{
 		feed: f, base: b, named: map[entry.HolderID]*naming{}, verdicts: map[uint64]*verdict.Verdict{},
 		shelf:   &shelf{dir: dir, carried: map[uint64][]sig.PublicKey{}},
-		indexes: indexes{http: f.reader.http, tree: b.Tree, least: head, waiting: func() { f.WarnIfBlind(errAwaited) }}.at(replicas...),
+		indexes: indexes{http: f.reader.http, tree: b.Tree, least: head, waiting: func() { f.WarnIfBlind(errAwaited) }}.at(sources...),
 	}
 }
 
@@ -151,6 +153,9 @@ func (x *extractor) extract(ctx context.Context, interests []Interest) (found []
 	if err := x.takeCarried(ctx, filter.NewSieve(filters...)); err != nil {
 		return nil, err
 	}
+	if x.junk == 0 {
+		x.unchecked = nil
+	}
 	var unnamed []excerpt.Want
 	for i, in := range interests {
 		stretches, err := x.unnamed(ctx, in, &found[i])
@@ -161,14 +166,41 @@ func (x *extractor) extract(ctx context.Context, interests []Interest) (found []
 			unnamed = append(unnamed, excerpt.Want{Subject: history.Subject{Range: s.Numbers}, Span: excerpt.Span{First: s.First, End: s.End}})
 		}
 	}
-	return found, x.gather(ctx, x.indexes, unnamed, x.keep)
+	if err := x.gather(ctx, unnamed, x.keep); err != nil {
+		return nil, err
+	}
+	return found, x.checkMirrors(ctx)
 }
 
-// gather sorts the shelf after each request, since the next may bring the same entry again, which must not count twice.
-func (x *extractor) gather(ctx context.Context, at *indexes, wants []excerpt.Want, keep func(Entry) error) error {
+// checkMirrors has another source search again wherever only a mirror has, since one of those may be the intruder's.
+func (x *extractor) checkMirrors(ctx context.Context) error {
+	for _, s := range x.unchecked {
+		for from := range s.gave {
+			if !from.isMirror {
+				continue
+			}
+			if err := x.walk(ctx, s.again(from, x.isNew, x.keep), from); err != nil {
+				return fmt.Errorf("checking that %s left nothing out: %w", from.url, err)
+			}
+		}
+	}
+	return nil
+}
+
+// walk searches at all but some sources. It then sorts the shelf, since the next search may bring the same entry again, which must not count twice.
+func (x *extractor) walk(ctx context.Context, s *search, passedOver ...source) error {
+	defer x.shelf.sort()
+	if len(passedOver) == 0 {
+		return x.indexes.walk(ctx, s)
+	}
+	return x.indexes.at(without(x.indexes.sources, passedOver...)...).walk(ctx, s)
+}
+
+func (x *extractor) gather(ctx context.Context, wants []excerpt.Want, keep func(Entry) error) error {
 	for some := range slices.Chunk(slices.DeleteFunc(wants, excerpt.Want.IsEmpty), excerpt.MaxWants) {
-		err := at.walk(ctx, some, keep)
-		if x.shelf.sort(); err != nil {
+		s := newSearch(x.base.Tree.Size, some, keep)
+		x.unchecked = append(x.unchecked, s)
+		if err := x.walk(ctx, s); err != nil {
 			return err
 		}
 	}
@@ -226,34 +258,50 @@ func (x *extractor) versionAt(index uint64) uint64 {
 	return signers.EpochAt(x.feed.Chain(), index).Effect().Version
 }
 
-// takeNamed fails unless the replicas give as many distinct entries as the base counts for each holder.
+// takeNamed fails unless the sources give as many distinct entries as the base counts for each holder.
 func (x *extractor) takeNamed(ctx context.Context) (failures error) {
-	wants := func(isWanted func(*naming) bool) (wants []excerpt.Want) {
-		for holder, n := range x.named {
-			if isWanted(n) {
-				wants = append(wants, excerpt.Want{Subject: history.Subject{Holder: holder}, Span: excerpt.Span{First: 1, End: x.base.Tree.Size}})
-			}
+	var wants []excerpt.Want
+	for holder, n := range x.named {
+		if n.given < n.counted || x.mayHaveJunk() { // An index may have entries that are not counted.
+			wants = append(wants, excerpt.Want{Subject: history.Subject{Holder: holder}, Span: excerpt.Span{First: 1, End: x.base.Tree.Size}})
 		}
-		return wants
 	}
 	var refused error
-	walk := func(at *indexes, isWanted func(*naming) bool) {
-		failures = errors.Join(failures, x.gather(ctx, at, wants(isWanted), func(e Entry) error { refused = x.keepNamed(e); return refused }))
-	}
-	isShort := func(n *naming) bool { return n.given < n.counted }
-	walk(x.indexes, func(n *naming) bool { return isShort(n) || x.mayHaveJunk() }) // An index may have entries that are not counted.
-	// Any of those that took part may have left one out, so each is asked alone. Those that fall short are asked no more.
-	for refused == nil && len(wants(isShort)) > 0 && len(x.indexes.replicas) > 0 {
-		if walk(x.indexes.at(x.indexes.replicas[0]), isShort); len(wants(isShort)) > 0 {
-			x.indexes.replicas = x.indexes.replicas[1:]
-		}
+	failures = x.gather(ctx, wants, func(e Entry) error { refused = x.keepNamed(e); return refused })
+	for _, s := range x.unchecked {
+		failures = errors.Join(failures, x.complete(ctx, s, nil, func() bool { return refused == nil && x.isShort() }))
 	}
 	for holder, n := range x.named {
 		if refused == nil && n.given != n.counted && n.counted > 0 { // a holder that does not exist has no count
-			return errors.Join(fmt.Errorf("the trustees count %d entries that name holder %s, and the replicas gave %d", n.counted, holder.Short(), n.given), failures)
+			return errors.Join(fmt.Errorf("the trustees count %d entries that name holder %s, and the replicas and mirrors gave %d", n.counted, holder.Short(), n.given), failures)
 		}
 	}
 	return refused
+}
+
+func (x *extractor) isShort() bool {
+	for _, n := range x.named {
+		if n.given < n.counted {
+			return true
+		}
+	}
+	return false
+}
+
+// complete has others search what each source gave, and yet others what those gave, for as long as goesOn.
+// A source that is shown to have left an entry out is asked no more.
+func (x *extractor) complete(ctx context.Context, s *search, suspects []source, goesOn func() bool) (failures error) {
+	for from := range s.gave {
+		if !goesOn() {
+			break
+		}
+		again, had, suspects := s.again(from, x.isNew, s.take), len(x.shelf.places), append(slices.Clip(suspects), from)
+		failures = errors.Join(failures, x.walk(ctx, again, suspects...), x.complete(ctx, again, suspects, goesOn))
+		if len(x.shelf.places) > had {
+			x.indexes.sources = without(x.indexes.sources, from)
+		}
+	}
+	return failures
 }
 
 // mayHaveJunk reports whether the base has an epoch whose rules lack an operation.

@@ -43,7 +43,7 @@ func (log giving) RoundTrip(*http.Request) (*http.Response, error) {
 func extractorAt(t *testing.T, replica string, transport http.RoundTripper, tree checkpoint.Tree, trouble func(error)) *extractor {
 	f := &Feed{config: Config{Trouble: trouble}, heads: newHeads(), renewed: time.Now(), complained: time.Now()}
 	f.reader = reader{chain: trusttest.Found(t, trusttest.Founding(5, 4, 3)), http: &http.Client{Transport: transport}}
-	return f.newExtractor(&base{Base: &bases.Base{Tree: tree}}, checkpoint.Number{}, t.TempDir(), []string{replica})
+	return f.newExtractor(&base{Base: &bases.Base{Tree: tree}}, checkpoint.Number{}, t.TempDir(), []source{{url: replica}})
 }
 
 func TestAnEntryThatComesInTwoRequestsCountsOnce(t *testing.T) {

@@ -42,8 +42,8 @@ func TestReplicasThatDragOrStayBusyAreGivenUpInAPartOfTheWholeLogsTime(t *testin
 	for _, size := range []uint64{1000, 1 << 26} {
 		for _, replica := range []string{"busy", "dragging", "filling"} {
 			synctest.Test(t, func(t *testing.T) {
-				x, began := indexes{http: &http.Client{Transport: stalling{}}, tree: checkpoint.Tree{Size: size}, waiting: func() {}}.at("http://"+replica), time.Now()
-				err := x.walk(t.Context(), []excerpt.Want{{Span: excerpt.Span{First: 1, End: size}}}, nil)
+				x, began := indexes{http: &http.Client{Transport: stalling{}}, tree: checkpoint.Tree{Size: size}, waiting: func() {}}.at(source{url: "http://" + replica}), time.Now()
+				err := x.walk(t.Context(), newSearch(size, []excerpt.Want{{Span: excerpt.Span{First: 1, End: size}}}, nil))
 				allowed := answerWithin + time.Duration(size)*perEntryOfLog
 				if took := time.Since(began); err == nil || !strings.Contains(err.Error(), replica) || took < allowed-2*mostPause || took > allowed+2*turnSlack {
 					t.Errorf("a replica that is %s, in a log of %d, after %s: %v", replica, size, took, err)

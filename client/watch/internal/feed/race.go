@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"meridian.example/cadastre/internal/base/direct"
 )
 
 const (
@@ -28,7 +30,7 @@ type runner struct {
 	source string
 	stop   context.CancelFunc
 	// arrived counts its bytes. There were counted at the last tick, and lately in that tick.
-	arrived         atomic.Uint64
+	arrived         atomic.Int64
 	counted, lately uint64
 	// trials is how many it has stood, the last at proven bytes a tick.
 	trials int
@@ -50,7 +52,7 @@ type field struct {
 func (f *field) tick() bool {
 	var best uint64
 	for _, r := range f.running {
-		now := r.arrived.Load()
+		now := uint64(r.arrived.Load())
 		r.counted, r.lately = now, now-r.counted
 		best = max(best, r.lately)
 	}
@@ -153,23 +155,15 @@ type metered struct{ http.RoundTripper }
 
 func (m metered) RoundTrip(req *http.Request) (*http.Response, error) {
 	resp, err := m.RoundTripper.RoundTrip(req)
-	if arrived, isRunner := req.Context().Value(arrivedKey{}).(*atomic.Uint64); isRunner && err == nil {
-		resp.Body = meteredBody{resp.Body, arrived}
+	if arrived, isRunner := req.Context().Value(arrivedKey{}).(*atomic.Int64); isRunner && err == nil {
+		resp.Body = struct {
+			io.Reader
+			io.Closer
+		}{direct.Counted(resp.Body, arrived), resp.Body}
 	}
 	return resp, err
 }
 
 func (m metered) CloseIdleConnections() {
 	(&http.Client{Transport: m.RoundTripper}).CloseIdleConnections()
-}
-
-type meteredBody struct {
-	io.ReadCloser
-	arrived *atomic.Uint64
-}
-
-func (b meteredBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	b.arrived.Add(uint64(n))
-	return n, err
 }

@@ -52,7 +52,7 @@ func TestARaceFetchesTwiceOnlyFromASourceThatDragsOrLies(t *testing.T) {
 					}
 					have += rate * step.Seconds()
 					pulled.Add(int64(rate * step.Seconds()))
-					ctx.Value(arrivedKey{}).(*atomic.Uint64).Add(uint64(rate * step.Seconds()))
+					ctx.Value(arrivedKey{}).(*atomic.Int64).Add(int64(rate * step.Seconds()))
 				}
 				return 0, nil
 			})

@@ -61,7 +61,7 @@ func (r *reader) read(ctx context.Context, mirror string, sieve filter.Sieve, st
 			kept, size = append(kept, Entry{Index: index, Bytes: slices.Clone(logged)}), size+len(logged)
 		}
 	}
-	chunks, describer := r.newChunkReader(mirror, log, &sieve, stop), sieve.Describer()
+	chunks, describer := r.newChunkReader(ctx, mirror, log, &sieve, stop), sieve.Describer()
 	var buffer segment.Buffer
 	for edge.Size() < stop && size < mostKept {
 		first := edge.Size()

@@ -35,15 +35,15 @@ type Revisions struct {
 	earlier *book
 	// from is an entry below which no verdict is new.
 	from uint64
-	// traced are the entries that have been fetched as causes.
-	traced map[uint64]*history.Item
+	// traced are the entries that have been used as causes, and ready those that need no fetching.
+	traced, ready map[uint64]*history.Item
 	// othersCauses and othersCausesBytes are what has been fetched for other holders' changes.
 	othersCauses, othersCausesBytes int
 }
 
 // RevisionsOf returns those of a recovery in the feed's chain.
 func (f *Feed) RevisionsOf(record *trust.Record) *Revisions {
-	r := &Revisions{feed: f, record: record, book: f.bookOf(record), traced: map[uint64]*history.Item{}}
+	r := &Revisions{feed: f, record: record, book: f.bookOf(record), traced: map[uint64]*history.Item{}, ready: map[uint64]*history.Item{}}
 	if earlier := history.LatestRecovery(f.Chain(), record.Epoch-1); earlier != nil && record.Adopted.IsZero() {
 		r.earlier, r.from = f.bookOf(earlier), min(earlier.Head.Size, notice.ReachesBackTo(record))
 	}
@@ -196,6 +196,28 @@ func (r *Revisions) earlierVerdicts(ctx context.Context, items []history.Item) (
 	return was, nil
 }
 
+// Expect spares Causes a round trip for each of the holder's own changes, which Naming returned. It keeps those, and fetches what they relied on together.
+func (r *Revisions) Expect(ctx context.Context, own []history.Item) error {
+	var links []uint64
+	for i, item := range own {
+		r.ready[item.Index] = &own[i]
+		links = append(links, item.Verdict.ReliedOn[:min(len(item.Verdict.ReliedOn), history.MaxTraced)]...)
+	}
+	slices.Sort(links)
+	links = slices.DeleteFunc(slices.Compact(links), func(index uint64) bool { return r.ready[index] != nil || r.feed.isLost(index) })
+	for len(links) > 0 {
+		items, err := r.book.items(ctx, links)
+		if err != nil {
+			return r.explain(err)
+		}
+		for i, item := range items {
+			r.ready[item.Index] = &items[i]
+		}
+		links = links[len(items):]
+	}
+	return nil
+}
+
 // Causes returns the root causes of a change that relied on others. Unless it is the holder's own, they may be too few.
 func (r *Revisions) Causes(ctx context.Context, v *verdict.Verdict, own bool) ([]history.Item, error) {
 	causes, err := history.FindCauses(v, func(index uint64) (*history.Item, error) {
@@ -203,12 +225,15 @@ func (r *Revisions) Causes(ctx context.Context, v *verdict.Verdict, own bool) ([
 		if r.traced[index] != nil || r.feed.isLost(index) || !own && spent {
 			return r.traced[index], nil
 		}
-		items, err := r.book.items(ctx, []uint64{index})
-		if err != nil {
-			return nil, err
+		if r.ready[index] == nil {
+			items, err := r.book.items(ctx, []uint64{index})
+			if err != nil {
+				return nil, err
+			}
+			r.ready[index] = &items[0]
 		}
-		if r.traced[index] = &items[0]; !own {
-			r.othersCauses, r.othersCausesBytes = r.othersCauses+1, r.othersCausesBytes+sizeOf(items[0])
+		if r.traced[index] = r.ready[index]; !own {
+			r.othersCauses, r.othersCausesBytes = r.othersCauses+1, r.othersCausesBytes+sizeOf(*r.ready[index])
 		}
 		return r.traced[index], nil
 	})

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/sig"
 )
 
@@ -62,10 +63,7 @@ func (s *shelf) put(e Entry) error {
 
 func (s *shelf) flush() (err error) {
 	if s.file == nil {
-		if s.file, err = os.CreateTemp(s.dir, "history-"); err != nil {
-			return err
-		}
-		if err := os.Remove(s.file.Name()); err != nil {
+		if s.file, err = durable.CreateUnnamed(s.dir); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/sig"
 )
 
@@ -27,6 +28,9 @@ type File struct {
 
 // Parse never quotes text in an error, since text may hold a secret.
 func Parse(text []byte) (f File, err error) {
+	if codec.IsUTF16(text) {
+		return f, codec.ErrUTF16
+	}
 	text = bytes.TrimPrefix(text, []byte("\ufeff"))
 	if !bytes.Contains(text, []byte("-----BEGIN ")) {
 		if public, _, _, rest, notSSH := ssh.ParseAuthorizedKey(text); notSSH == nil {

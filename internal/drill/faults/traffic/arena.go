@@ -36,6 +36,9 @@ func (l *Load) part(offset, size int) number.Range {
 
 func (l *Load) block(i int) number.Range { return l.part(market+i*blockSize, blockSize) }
 
+// Arena returns all the numbers that the load may change.
+func (l *Load) Arena() number.Range { return l.arena }
+
 // Market returns the numbers that the members trade.
 func (l *Load) Market() number.Range { return l.part(market, blocks*blockSize) }
 

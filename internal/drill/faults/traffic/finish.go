@@ -26,6 +26,9 @@ import (
 
 var web = &http.Client{Timeout: 20 * time.Second}
 
+// entriesAtOnce bounds the memory that copies of a long log take while they are read back.
+const entriesAtOnce = 4 << 20
+
 var errOutOfFiles = errors.New("the load ran out of open files, so it shows nothing of the registry: raise ulimit -n, or lower the rate")
 
 // Finish ends the load and reads back what every node holds. No fault may be in
@@ -65,21 +68,24 @@ func (l *Load) Finish(ctx context.Context, documentKey *sig.PrivateKey, liars ..
 	chain := c.Chain()
 	l.recorder.With(func(r *promises.Record) { r.Epochs = chain.Records(1) })
 	l.readWitnesses(ctx, patience, chain, head.Number, liars)
-	var wg sync.WaitGroup
-	for _, replica := range last.options.Replicas {
-		wg.Go(func() {
-			l.readCopy(ctx, patience, replica, head.Tree.Size, failures[replica], l.replicaDocuments(ctx, last.name, replica))
+	var readers errgroup.Group
+	readers.SetLimit(int(max(1, entriesAtOnce/head.Tree.Size)))
+	read := func(url string, documents documentSource) {
+		readers.Go(func() error {
+			l.readCopy(ctx, patience, url, head.Tree.Size, failures[url], documents)
+			return nil
 		})
+	}
+	for _, replica := range last.options.Replicas {
+		read(replica, l.replicaDocuments(ctx, last.name, replica))
 	}
 	for _, follower := range l.options.Followers {
-		wg.Go(func() { l.readCopy(ctx, patience, follower, head.Tree.Size, failures[follower], nil) })
+		read(follower, nil)
 	}
 	for _, mirror := range chain.Current().Config.Mirrors.Members {
-		wg.Go(func() {
-			l.readCopy(ctx, patience, mirror.URL, head.Tree.Size, nil, mirrorDocuments(ctx, mirror.URL, documentKey))
-		})
+		read(mirror.URL, mirrorDocuments(ctx, mirror.URL, documentKey))
 	}
-	wg.Wait()
+	_ = readers.Wait() // Each records its own failure.
 	return ctx.Err()
 }
 

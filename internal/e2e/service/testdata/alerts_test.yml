@@ -4,7 +4,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="cadastre-monitor"}', values: 1x30}
-      - {series: cadastre_monitor_checked_timestamp_seconds, values: 1+60x10 601x19}
+      - {series: 'cadastre_monitor_checked_timestamp_seconds{job="cadastre-monitor"}', values: 1+60x10 601x19}
       - {series: cadastre_checkpoint_timestamp_seconds, values: 0+60x30}
       - {series: cadastre_follower_checked_timestamp_seconds, values: 0+60x30}
       - {series: cadastre_follower_alarm, values: 0x30}
@@ -28,3 +28,22 @@ tests:
           - {labels: '{alertname="CadastreFollowerAlarm"}', value: 1}
           - {labels: '{alertname="CadastreWritesStopped"}', value: 1}
           - {labels: '{alertname="CadastreFenced"}', value: 1}
+  - name: servers that die again and again, each time before they are current
+    interval: 1m
+    input_series:
+      - {series: cadastre_checkpoint_timestamp_seconds, values: 0+60x80}
+      - {series: 'up{job="cadastre-monitor", instance="was current"}', values: 1 1 1 0 1x76}
+      - {series: 'cadastre_monitor_checked_timestamp_seconds{job="cadastre-monitor", instance="was current"}', values: 1 61 121 stale 0x76}
+      - {series: 'up{job="cadastre-monitor", instance="new"}', values: 1x24 0 1x24 0 1x28}
+      - {series: 'cadastre_monitor_checked_timestamp_seconds{job="cadastre-monitor", instance="new"}', values: 0x24 stale 0x24 stale 0x28}
+      - {series: 'up{job="cadastre-follower"}', values: 1 1 0 1 1 0 1 1 0 1 1 0 stale}
+      - {series: 'cadastre_follower_serving{job="cadastre-follower"}', values: 0 0 stale 0 0 stale 0 0 stale 0 0 stale}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="CadastreMonitorBehind"}', value: 1}
+          - {labels: '{alertname="CadastreNodeDown"}', value: 1}
+      - eval_time: 62m
+        expr: count by (alertname) (ALERTS{alertstate="firing", instance="new"})
+        exp_samples: [{labels: '{alertname="CadastreMonitorNeverCurrent"}', value: 1}]

@@ -44,6 +44,8 @@ type Options struct {
 	Up int
 	// From is the first entry to date. Of an earlier one, the set may know only that it is earlier.
 	From uint64
+	// Ahead may be nil.
+	Ahead *Ahead
 }
 
 // A Set is the snapshots of the newest epoch's witnesses. It is safe for concurrent use.
@@ -250,12 +252,11 @@ func (s *Set) fetch(ctx context.Context, w *snapshot) {
 	if had == 0 || first > s.From {
 		rows, first, had = s.withEarlier(limited, w.from, rows), s.From, 0
 	}
-	// A monitor adds a row a second for ever. The witness has thinned those by now.
-	from, fresh := max(s.From, endOf(rows)), len(rows) > cosign.MaxRows/2
+	from, fresh := max(s.From, endOf(rows)), isDueAfresh(rows)
 	if fresh {
 		from = first
 	}
-	more, err := s.Client.Rows(limited, w.from, s.Chain, from)
+	more, err := s.rowsFrom(limited, w.from, from)
 	if fresh && err == nil {
 		rows, had = nil, 0
 	}
@@ -283,6 +284,9 @@ func (s *Set) fetch(ctx context.Context, w *snapshot) {
 	close(s.changed)
 	s.changed = make(chan struct{})
 }
+
+// isDueAfresh reports whether a file is to be fetched whole. A monitor adds a row a second for ever, and the witness has thinned those by now.
+func isDueAfresh(rows []clock.Row) bool { return len(rows) > cosign.MaxRows/2 }
 
 // withEarlier adds to the rows that were kept from a later From those since s.From. It returns nil if they do not come.
 func (s *Set) withEarlier(ctx context.Context, w trust.Cosigner, kept []clock.Row) []clock.Row {

@@ -36,7 +36,7 @@ func ClaimFolder(dir string, base *trust.SignedBase) (folder string, err error) 
 	folder = Folder(dir, base)
 	for _, other := range Folders(dir) {
 		if other != folder {
-			err = errors.Join(err, os.RemoveAll(other))
+			err = errors.Join(err, durable.RemoveAll(other))
 		}
 	}
 	return folder, errors.Join(err, durable.MkdirAll(folder, 0o755))
@@ -56,9 +56,9 @@ func BytesOnBases(dir string) (bytes uint64) {
 	return bytes
 }
 
-// PeekAll is Peek for the progress and each waypoint. It leaves out those that cannot be read.
+// PeekAll is Peek for the progress, each waypoint and any stopover. It leaves out those that cannot be read.
 func PeekAll(dir string) (all []*Progress) {
-	names := []string{workdir.ProgressFile}
+	names := append(stopoverFiles(dir), workdir.ProgressFile)
 	for _, size := range waypointSizes(dir) {
 		names = append(names, waypointName(size))
 	}

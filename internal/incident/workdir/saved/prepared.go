@@ -48,7 +48,10 @@ func (s *Progress) Keep(dir string) error {
 		unruled := &Progress{Registry: s.Registry, Tree: s.Tree, Reach: s.Reach, Replay: s.Unruled}
 		writing.Go(func() error { return unruled.Write(dir, workdir.UnruledFile) })
 	}
-	return writing.Wait()
+	if err := writing.Wait(); err != nil {
+		return err
+	}
+	return s.dropStopovers(dir)
 }
 
 // readWithNamed reads the progress for an audit that goes on from it.

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -123,7 +122,7 @@ func Size(dir string) uint64 {
 func Peek(dir string) (*Progress, error) { return peek(dir, workdir.ProgressFile) }
 
 func peek(dir, name string) (*Progress, error) {
-	f, err := os.Open(filepath.Join(dir, name))
+	f, _, err := durable.OpenRegular(filepath.Join(dir, name))
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +138,7 @@ type ReplayLoader func(in io.Reader, scratch string) (*replay.Result, error)
 
 // readBy is Read with a choice of how much of the replay to load.
 func readBy(load ReplayLoader, dir, name string) (_ *Progress, err error) {
-	f, err := os.Open(filepath.Join(dir, name))
+	f, _, err := durable.OpenRegular(filepath.Join(dir, name))
 	if err != nil {
 		return nil, err
 	}
@@ -210,7 +209,7 @@ func (s *Progress) KeepBeforeLoss(dir string, f *findings.Findings, head *stitch
 			return nil
 		}
 		// The entries were only out of reach, and a later loss needs a later state.
-		return os.RemoveAll(kept)
+		return durable.RemoveAll(kept)
 	}
 	size := Size(dir)
 	if size == 0 || !lacksEntries && size <= f.Head.Size {

@@ -15,6 +15,9 @@ import (
 // naming is shared by those who write a progress, since its reference file appears before the file that names it.
 var naming sync.RWMutex
 
+// discard removes a file that a state may still be reading. On exFAT, a plain removal would leave its name until it is closed.
+func discard(dir, name string) error { return durable.RemoveAll(filepath.Join(dir, name)) }
+
 // dropUnusedReferences removes the reference files that no progress in dir names.
 func dropUnusedReferences(dir string) {
 	if len(reference.List(dir)) == 0 {
@@ -22,7 +25,7 @@ func dropUnusedReferences(dir string) {
 	}
 	naming.Lock()
 	defer naming.Unlock()
-	names := []string{workdir.ProgressFile, workdir.UnruledFile}
+	names := append(stopoverFiles(dir), workdir.ProgressFile, workdir.UnruledFile)
 	for _, size := range waypointSizes(dir) {
 		names = append(names, waypointName(size))
 	}
@@ -38,7 +41,7 @@ func dropUnusedReferences(dir string) {
 	}
 	for _, name := range reference.List(dir) {
 		if !used[name] {
-			_ = durable.Remove(filepath.Join(dir, name)) // the next writer tries again
+			_ = discard(dir, name) // the next writer tries again
 		}
 	}
 }

@@ -49,10 +49,13 @@ func waypointName(size uint64) string { return waypointPrefix + strconv.FormatUi
 // Sizes implements replay.Waypoints.
 func (w *Waypoints) Sizes() []uint64 { return waypointSizes(w.Dir) }
 
-func waypointSizes(dir string) (sizes []uint64) {
+func waypointSizes(dir string) []uint64 { return sizesNamed(dir, waypointPrefix) }
+
+// sizesNamed lists, in order, the sizes that follow a prefix in the names of files.
+func sizesNamed(dir, prefix string) (sizes []uint64) {
 	files, _ := os.ReadDir(dir) // then there are none
 	for _, file := range files {
-		if rest, ok := strings.CutPrefix(file.Name(), waypointPrefix); ok {
+		if rest, ok := strings.CutPrefix(file.Name(), prefix); ok {
 			if size, err := strconv.ParseUint(rest, 10, 64); err == nil {
 				sizes = append(sizes, size)
 			}
@@ -156,7 +159,7 @@ func (w *Waypoints) AdoptProgress() {
 // added is told how the writing of a waypoint ended, and makes room for it.
 func (w *Waypoints) added(size uint64, err error) {
 	for sizes := w.Sizes(); err == nil && len(sizes) > mostWaypoints; sizes = w.Sizes() {
-		err = os.Remove(filepath.Join(w.Dir, waypointName(leastMissed(sizes, size, w.Tree.Size()))))
+		err = discard(w.Dir, waypointName(leastMissed(sizes, size, w.Tree.Size())))
 		dropUnusedReferences(w.Dir)
 	}
 	if err != nil {

@@ -92,7 +92,7 @@ func (x *Index) answer(chain *trust.Chain, q question) ([]byte, error) {
 }
 
 func (x *Index) checkTree(chain *trust.Chain, q question) error {
-	if root, err := merkle.Root(x.log, q.tree.Size); err != nil || root != q.tree.Root || chain.Epoch(q.epoch) == nil {
+	if !x.HasTree(q.tree.Size, entry.Hash(q.tree.Root)) || chain.Epoch(q.epoch) == nil {
 		return fmt.Errorf("this log does not hold that tree of size %d in epoch %d", q.tree.Size, q.epoch)
 	}
 	return nil

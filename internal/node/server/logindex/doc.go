@@ -10,7 +10,7 @@
 // # Excerpts
 //
 // Whoever wants all of a history rides a sweep of the log instead (see Board), on at most a quarter of the cores.
-// That needs no filter, and waits for chunks that the log has yet to fetch.
+// That needs no filter. Addresses share its places and its work equally, so no stranger can starve it.
 //
 // # The index
 //

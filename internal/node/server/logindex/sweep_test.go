@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,7 +79,7 @@ func TestTheSweep(t *testing.T) {
 	// ride returns a function that reads the reply, and compares it with a plain search.
 	ride := func(t *testing.T, x *Index, wants []excerpt.Want) (finish func()) {
 		q := &excerpt.Request{Size: size, Left: excerpt.Left{all}, Wants: wants}
-		rider, err := x.Board(q)
+		rider, err := x.Board(q, netip.Addr{})
 		logtest.Must(t, err)
 		reply, w := io.Pipe()
 		go func() { w.CloseWithError(rider.Ride(context.Background(), w)) }()
@@ -114,7 +115,10 @@ func TestTheSweep(t *testing.T) {
 		log := &counting{Log: stored.Local()}
 		log.absent.Store(true)
 		x := New(dir, log)
-		x.sweep.workers, x.sweep.closed = 1<<20, map[uint64]time.Time{} // so that none starts before all are on
+		if x.CanBegin(&excerpt.Request{Left: excerpt.Left{all}}) {
+			t.Error("it can begin without the log")
+		}
+		x.sweep.holdBack() // so that none starts before all are on
 		var riding sync.WaitGroup
 		for n := range byte(12) {
 			wants := ofHolder(n)
@@ -152,6 +156,75 @@ func TestTheSweep(t *testing.T) {
 		slow()
 		if x.sweep.queued != allQueued {
 			t.Errorf("it has lost count of %d bytes", x.sweep.queued-allQueued)
+		}
+	})
+
+	t.Run("gives a member its part of each chunk, whatever strangers ask for", func(t *testing.T) {
+		x := New(dir, stored.Local())
+		x.sweep.holdBack()
+		board := func(from netip.Addr, wants []excerpt.Want) *Rider {
+			r, err := x.Board(&excerpt.Request{Size: size, Left: excerpt.Left{all}, Wants: wants}, from)
+			logtest.Must(t, err)
+			return r
+		}
+		var strangers []*Rider
+		for i := range allPlaces { // 128 addresses, each in many networks of its /48
+			from := netip.AddrFrom16([16]byte{0x20, 1, 0xd, 0xb8, 0, byte(i % 128), 0, byte(i / 128)})
+			strangers = append(strangers, board(from, []excerpt.Want{{Subject: history.Subject{Range: number.IPv4.All()}, Span: all}}))
+		}
+		member, v := board(netip.MustParseAddr("192.0.2.1"), ofHolder(3)), &visit{Index: x}
+		if _, err := x.Board(&excerpt.Request{Size: size}, netip.MustParseAddr("2001:db8:0:5:ff::1")); !errors.Is(err, ErrFull) {
+			t.Errorf("a stranger who has as many places as any gets another: %v", err)
+		}
+		visits, parts := 0, 0
+		for ; len(member.left) > 0 && visits < 100; visits++ {
+			chunk, seats, _ := x.sweep.next()
+			x.sweep.finish(chunk, seats, v.serve(chunk, seats))
+			for _, r := range strangers { // whose links are quick
+				parts += len(r.parts)
+				r.queue(-r.queued)
+				r.parts = nil
+			}
+		}
+		// Each stranger's address gets one part on credit, and then sits out.
+		if visits != 3 || parts != 128 {
+			t.Errorf("the member's 3 chunks took %d visits, in which the strangers got %d parts", visits, parts)
+		}
+		member.leave()
+		if _, seats, _ := x.sweep.next(); len(seats) == 0 {
+			t.Error("the sweep is idle while riders wait")
+		}
+		for _, r := range strangers {
+			r.leave()
+		}
+		if x.sweep.places != 0 || x.sweep.queued != 0 {
+			t.Errorf("it has lost count of %d places and %d bytes", x.sweep.places, x.sweep.queued)
+		}
+	})
+
+	t.Run("lets no greedy rider keep out the later ones at its address, as behind a proxy", func(t *testing.T) {
+		x := New(dir, stored.Local())
+		x.sweep.holdBack()
+		board := func(wants []excerpt.Want) *Rider {
+			r, err := x.Board(&excerpt.Request{Size: size, Left: excerpt.Left{all}, Wants: wants}, netip.Addr{})
+			logtest.Must(t, err)
+			return r
+		}
+		var greedy []*Rider
+		for range 4 {
+			greedy = append(greedy, board([]excerpt.Want{{Subject: history.Subject{Range: number.IPv4.All()}, Span: all}}))
+		}
+		member, v := board(ofHolder(3)), &visit{Index: x}
+		for visits := 0; len(member.left) > 0; visits++ {
+			if visits == 6 {
+				t.Fatalf("after two rounds the member lacks %v", member.left)
+			}
+			chunk, seats, _ := x.sweep.next()
+			x.sweep.finish(chunk, seats, v.serve(chunk, seats))
+			for _, r := range greedy { // whose links are quick
+				r.queue(-r.queued)
+				r.parts = nil
+			}
 		}
 	})
 
@@ -199,4 +272,9 @@ func TestAFineFilterRulesOutNoBlockThatNamesAWantedSpan(t *testing.T) {
 	if damaged := append(bytes.Clone(filter), 0); !ruledOut || blocksThatMayName(damaged, [32]byte{}, []span{some()}) != 1<<32-1 {
 		t.Error("a sound filter rules nothing out, or a damaged one does")
 	}
+}
+
+// holdBack leaves all the visits to the test.
+func (s *sweep) holdBack() {
+	s.workers, s.closed, s.of = 1<<20, map[uint64]time.Time{}, map[netip.Prefix]*share{}
 }

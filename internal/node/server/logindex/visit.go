@@ -143,31 +143,35 @@ func (v *visit) entry(index uint64) []byte {
 
 func (v *visit) serveOne(s *seat, loaded excerpt.Span) {
 	todo := s.span.Within(loaded)
-	if todo.IsEmpty() || todo.First != s.span.First { // It had no room for earlier blocks.
+	if todo.IsEmpty() || todo.First != s.span.First || !s.mayGoOn() { // It may have had no room for earlier blocks.
 		return
 	}
-	found, ok := v.find(s.wants, todo)
-	if !ok {
-		s.give(todo, nil)
+	found, matches := v.find(s.wants, todo)
+	work := len(s.wants)*workOfWant + matches*workOfMatch
+	if matches > mostMatches {
+		s.give(todo, nil, work)
+		return
 	}
-	for ok && s.span.First < todo.End && s.hasRoom() {
-		count := 0
-		for size := 0; count < min(len(found), excerpt.PartEntries) && size < excerpt.PartBytes; count++ {
+	for isFirst := true; s.span.First < todo.End && (isFirst || s.mayGoOn()); isFirst, work = false, 0 {
+		count, size := 0, 0
+		for ; count < min(len(found), excerpt.PartEntries) && size < excerpt.PartBytes; count++ {
 			size += len(found[count].Bytes)
 		}
-		part := excerpt.Part{Span: excerpt.Span{First: s.span.First, End: todo.End}, Entries: found[:count]}
+		part := excerpt.Part{Span: excerpt.Span{First: s.span.First, End: todo.End}, Entries: found[:count], OnlyIndexes: s.onlyIndexes}
 		if found = found[count:]; len(found) > 0 {
 			part.End = found[0].Index
 		}
+		if !s.onlyIndexes {
+			work += count*workOfEntry + size/bytesPerWork
+		}
 		b, _ := part.Append(nil, v, s.size) // If the log lacks a hash, this is nil.
-		s.give(part.Span, bytes.Clone(b))
+		s.give(part.Span, bytes.Clone(b), work)
 		s.span.First, s.given = part.End, s.given+len(b)
 	}
 }
 
-// find returns the wanted entries of a span that is loaded, in order. It fails if that takes too long.
-func (v *visit) find(wants []excerpt.Want, s excerpt.Span) (found []excerpt.Entry, ok bool) {
-	matches := 0
+// find returns the wanted entries of a span that is loaded, in order. They are not all there if matches is over mostMatches.
+func (v *visit) find(wants []excerpt.Want, s excerpt.Span) (found []excerpt.Entry, matches int) {
 	for i := 0; i < len(wants) && matches <= mostMatches; i++ {
 		w := &wants[i]
 		within := w.Within(s)
@@ -193,7 +197,7 @@ func (v *visit) find(wants []excerpt.Want, s excerpt.Span) (found []excerpt.Entr
 		}
 	}
 	clear(v.taken[:])
-	return found, matches <= mostMatches
+	return found, matches
 }
 
 // A tile is the hashes inside one of the log's, which stores only its top. The root is at 1, and the children of n at 2n and 2n+1.

@@ -194,7 +194,7 @@ func TestHoldersTextCannotPassForAnAttributeOrComment(t *testing.T) {
 
 func TestDebianClientGetsAnswersThatVerify(t *testing.T) {
 	if _, err := exec.LookPath("whois"); err != nil {
-		t.Skip("whois is not installed")
+		testenv.Lacks(t, "whois is not installed")
 	}
 	s := serve(t, server.Limits{})
 	s.describeHostile()

@@ -54,12 +54,22 @@ type Client struct {
 	http      *http.Client
 	dial      map[string]string
 	downloads chan struct{}
+	// keepsAfterStatus is false for a node, which may ask a thousand witnesses and then nothing for a long time.
+	keepsAfterStatus bool
 }
 
 // NewClient returns a client. A cosigner whose URL is a key of dial, which may be
 // nil, is called at that key's value instead.
 func NewClient(dial map[string]string) *Client {
 	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: direct.New(direct.Options{UseProxy: true, Connect: direct.SlowestConnect, IdlePerHost: idlePerHost})}
+}
+
+// NewCommandClient returns one for a command that asks all cosigners one question after another. It keeps its
+// connections after a status too, since each new one costs a round trip, and more with TLS.
+func NewCommandClient() *Client {
+	c := NewClient(nil)
+	c.keepsAfterStatus = true
+	return c
 }
 
 // NewClientOver returns a client that calls through web, for a caller with its own roots of trust.
@@ -293,7 +303,7 @@ func (c *Client) StatusAfterProbe(ctx context.Context, from trust.Cosigner, chai
 func (c *Client) status(ctx context.Context, from trust.Cosigner, chain *trust.Chain, k call) (gate.Status, error) {
 	var nonce trust.Hash
 	_, _ = rand.Read(nonce[:]) // never fails
-	k.path, k.once = "/status?nonce="+nonce.String()+k.path, true
+	k.path, k.once = "/status?nonce="+nonce.String()+k.path, !c.keepsAfterStatus
 	reply, err := c.do(ctx, from, k)
 	if err != nil {
 		return gate.Status{}, err

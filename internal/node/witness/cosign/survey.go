@@ -64,7 +64,9 @@ type surveyor struct {
 	epoch  *trust.Epoch
 	queue  []trust.Cosigner // of that epoch, not heard and not being asked
 	asking map[sig.PublicKey]bool
-	short  int // at least this many more must answer
+	// awaited are those of that epoch whose first call has not ended. Only they are worth the grace.
+	awaited map[sig.PublicKey]bool
+	short   int // at least this many more must answer
 
 	mu        sync.Mutex
 	known     gate.Gate
@@ -104,7 +106,7 @@ func (s *surveyor) run(ctx context.Context, width int) (Surveyed, error) {
 		switch {
 		case s.short > 0:
 			grace, graceOver = nil, false
-		case graceOver || len(s.queue)+len(s.asking) == 0:
+		case graceOver || len(s.awaited) == 0:
 			return Surveyed{Chain: known.Chain, Fence: known.Fence, Floor: s.heard.Floor(s.epoch), Newest: s.heard.Newest(s.epoch)}, nil
 		case grace == nil:
 			grace = time.After(surveyGrace)
@@ -147,7 +149,12 @@ func (s *surveyor) review() gate.Gate {
 	known := s.snapshot()
 	if e := known.Chain.Current(); e != s.epoch {
 		s.epoch, s.short = e, s.heard.Short(e)
-		s.queue = slices.DeleteFunc(s.heard.Missing(e), func(w trust.Cosigner) bool { return s.asking[w.Key] })
+		missing := s.heard.Missing(e)
+		s.awaited = map[sig.PublicKey]bool{}
+		for _, w := range missing {
+			s.awaited[w.Key] = true
+		}
+		s.queue = slices.DeleteFunc(missing, func(w trust.Cosigner) bool { return s.asking[w.Key] })
 		// Or a thousand nodes would all start with the same one.
 		rand.Shuffle(len(s.queue), func(i, j int) { s.queue[i], s.queue[j] = s.queue[j], s.queue[i] })
 	}
@@ -156,6 +163,7 @@ func (s *surveyor) review() gate.Gate {
 
 func (s *surveyor) take(r reply) {
 	delete(s.asking, r.from.Key)
+	delete(s.awaited, r.from.Key)
 	if r.err == nil {
 		s.heard[r.from.Key] = r.status
 		// The count only says when to look: the answer may be from an earlier epoch's witness.

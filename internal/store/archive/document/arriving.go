@@ -3,6 +3,8 @@ package document
 import (
 	"context"
 	"io"
+
+	"meridian.example/cadastre/internal/base/direct"
 )
 
 type arrivedKey struct{}
@@ -11,21 +13,9 @@ type arrivedKey struct{}
 // Without it, a document that takes long to arrive looks like a stall.
 func Arriving(ctx context.Context, reply io.Reader) io.Reader {
 	if t, ok := ctx.Value(arrivedKey{}).(*turn); ok {
-		return countingReader{reply, t}
+		return direct.Counted(direct.Counted(reply, &t.arrived), t.link)
 	}
 	return reply
-}
-
-type countingReader struct {
-	io.Reader
-	turn *turn
-}
-
-func (r countingReader) Read(b []byte) (int, error) {
-	n, err := r.Reader.Read(b)
-	r.turn.arrived.Add(int64(n))
-	r.turn.link.Add(int64(n))
-	return n, err
 }
 
 // Meanwhile calls wait, and does not let the Finder that gave a Source this ctx count that time against the source.

@@ -48,13 +48,19 @@ func TestAPartProvesItsEntriesInTreesOfAnySizeAndNoOtherTree(t *testing.T) {
 func FuzzAPartHasOnlyTheLogsEntries(f *testing.F) {
 	log := logtest.Mixed(1, 21)
 	_, reply, tree := someOf(f, log, 3)
+	bare := Part{Span: Span{2, 21}, Entries: []Entry{{Index: 2}, {Index: 20}}, OnlyIndexes: true}
+	indexes, _ := bare.Append(nil, nil, 0)
+	if got, err := ReadPart(bytes.NewReader(indexes), tree); err != nil || !reflect.DeepEqual(got, bare) {
+		f.Fatalf("it reads %v, %v", got, err)
+	}
+	f.Add(indexes)
 	for i := 0; i < len(reply); i += 1 + i/16 {
 		f.Add(append(append(bytes.Clone(reply[:i]), reply[i]+1), reply[i+1:]...))
 	}
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		part, _ := ReadPart(bytes.NewReader(reply), tree)
 		for _, e := range part.Entries {
-			if e.Index < part.First || e.Index >= part.End || !bytes.Equal(e.Bytes, log[e.Index]) {
+			if e.Index < part.First || e.Index >= part.End || !part.OnlyIndexes && !bytes.Equal(e.Bytes, log[e.Index]) {
 				t.Errorf("it takes a false entry %d", e.Index)
 			}
 		}

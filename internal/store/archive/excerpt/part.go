@@ -27,6 +27,10 @@ const (
 // KeepAlive may stand between parts, and says nothing.
 const KeepAlive = "\x00\x00\x00\x00"
 
+// BufferingHeader is "no" on a reply. Otherwise nginx spools up to a gigabyte to its disk for each reader
+// that takes nothing. If it asks in HTTP/1.0, it also holds back keep-alives until the reader gives up.
+const BufferingHeader = "X-Accel-Buffering"
+
 // An Entry is one of the log's.
 type Entry struct {
 	Index uint64
@@ -37,6 +41,8 @@ type Entry struct {
 type Part struct {
 	Span
 	Entries []Entry
+	// OnlyIndexes says that the entries have no bytes, and so no proof.
+	OnlyIndexes bool
 }
 
 // One holder's entries repeat its id, its keys and the epoch's context, which are nearly half of their bytes.
@@ -56,12 +62,18 @@ var (
 func (p Part) Append(b []byte, t merkle.Tree, size uint64) (_ []byte, err error) {
 	start := len(b)
 	b = p.append(append(b, KeepAlive...))
-	if len(p.Entries) > 0 {
-		var plain []byte
-		next := p.First
-		for _, e := range p.Entries {
-			plain, next = codec.AppendBytes(binary.AppendUvarint(plain, e.Index-next), e.Bytes), e.Index+1
+	var plain []byte
+	next := p.First
+	for _, e := range p.Entries {
+		if plain, next = binary.AppendUvarint(plain, e.Index-next), e.Index+1; !p.OnlyIndexes {
+			plain = codec.AppendBytes(plain, e.Bytes)
 		}
+	}
+	switch {
+	case len(p.Entries) == 0:
+	case p.OnlyIndexes:
+		b = append(codec.AppendBytes(b, ""), plain...)
+	default:
 		z := packers.Get().(*zstd.Encoder)
 		defer packers.Put(z)
 		b = codec.AppendBytes(b, z.EncodeAll(plain, make([]byte, 0, len(plain))))
@@ -112,7 +124,7 @@ func hashOf(s Span, entries []Entry, proof *codec.Reader) merkle.Hash {
 	return merkle.Node(hashOf(left, ofLeft, proof), hashOf(right, ofRight, proof))
 }
 
-// ReadPart returns the next of a reply, if its entries are in the tree. At the reply's end it returns io.EOF.
+// ReadPart returns the next of a reply, if its entries are in the tree or it has OnlyIndexes. At the reply's end it returns io.EOF.
 func ReadPart(reply io.Reader, tree checkpoint.Tree) (p Part, _ error) {
 	var length uint32
 	for length == 0 {
@@ -129,7 +141,10 @@ func ReadPart(reply io.Reader, tree checkpoint.Tree) (p Part, _ error) {
 	}
 	r := codec.NewReader(b)
 	if p.Span = readSpan(&r, tree.Size); r.Len() > 0 && !p.IsEmpty() && p.End <= tree.Size {
-		if err := p.unpack(r.Bytes()); err != nil {
+		if packed := r.Bytes(); len(packed) == 0 {
+			p.OnlyIndexes = true
+			p.readEntries(&r)
+		} else if err := p.unpack(packed); err != nil {
 			r.Fail(err)
 		} else if hashOf(Span{0, tree.Size}, p.Entries, &r) != tree.Root {
 			r.Fail(errors.New("they are not the log's"))
@@ -147,12 +162,20 @@ func (p *Part) unpack(packed []byte) error {
 		return err
 	}
 	r := codec.NewReader(plain)
+	p.readEntries(&r)
+	return r.Finish()
+}
+
+func (p *Part) readEntries(r *codec.Reader) {
 	for next := p.First; r.Len() > 0; {
-		gap, logged := r.Uint(), r.Bytes()
+		gap, logged := r.Uint(), []byte(nil)
+		if !p.OnlyIndexes {
+			logged = r.Bytes()
+		}
 		if gap >= p.End-next || len(p.Entries) == PartEntries || len(logged) > segment.MaxEntry {
-			return errors.New("they are too many, or beyond their span")
+			r.Fail(errors.New("they are too many, or beyond their span"))
+			return
 		}
 		p.Entries, next = append(p.Entries, Entry{next + gap, logged}), next+gap+1
 	}
-	return r.Finish()
 }

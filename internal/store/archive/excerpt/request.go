@@ -22,6 +22,8 @@ const (
 	MaxWants = 1 << 14
 	// MaxRequestBytes is room for those, and for a span in each chunk of a log of ten billion entries.
 	MaxRequestBytes = 2 << 20
+	// RootParameter has the root of a request's tree, in hex, and IndexesParameter stands for Request.OnlyIndexes.
+	RootParameter, IndexesParameter = "root", "indexes"
 )
 
 // A Span is the entries from First to before End.
@@ -74,6 +76,8 @@ type Request struct {
 	Size  uint64
 	Left  Left
 	Wants []Want
+	// OnlyIndexes asks where the entries are, to check what another node gave. It goes in the query, which earlier releases ignore.
+	OnlyIndexes bool
 }
 
 func (s Span) append(b []byte) []byte {

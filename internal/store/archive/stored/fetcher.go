@@ -19,6 +19,8 @@ type Fetcher struct {
 	// OneByOne, if set before the first use, has each node's chunk read by itself. It is for a caller that must
 	// know that Found.Source holds all of the chunk. See joint_read.go.
 	OneByOne bool
+	// NoHints, if set likewise, spares the link a fourteenth. It is for a caller that checks few signatures.
+	NoHints bool
 
 	sources       []*Source
 	hash          func(chunk uint64) (merkle.Hash, bool)

@@ -55,6 +55,9 @@ func (s *search) readHints(home int) *hintsRead {
 
 func (s *search) hintsOrder(home int) []int {
 	type candidate struct{ source, standing, demerits, away int }
+	if s.f.NoHints {
+		return nil
+	}
 	var all []candidate
 	for i, src := range s.f.sources {
 		standing, _ := src.rank()

@@ -333,6 +333,17 @@ func (c *Client) Hash(level int, n uint64) (merkle.Hash, error) {
 	return p.Hash(level, n)
 }
 
+// FetchEdge gets at once the tiles of hashes that the root at a size is made of. Hash would ask for them in turn.
+func (c *Client) FetchEdge(size uint64) {
+	var fetching sync.WaitGroup
+	for level := 0; size>>level > 0; level += segment.TileLevel {
+		if count := size >> level; count%segment.TileSize > 0 {
+			fetching.Go(func() { _, _ = c.Hash(level, count-1) }) // whoever needs it meets any failure again
+		}
+	}
+	fetching.Wait()
+}
+
 // Read implements logstore.Source.
 func (c *Client) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, error) {
 	out := buf.Reset(count)

@@ -1,19 +1,6 @@
 // Draws the screen that the address names.
 
-import { about } from "../screens/about.js";
-import { changes } from "../screens/changes.js";
-import { contact } from "../screens/contact.js";
-import { history } from "../screens/history.js";
-import { join } from "../screens/join.js";
-import { key } from "../screens/key.js";
 import { lookup } from "../screens/lookup.js";
-import { mine } from "../screens/mine.js";
-import { numbers } from "../screens/numbers.js";
-import { record } from "../screens/record.js";
-import { review } from "../screens/review.js";
-import { sale } from "../screens/sale.js";
-import { sign } from "../screens/sign.js";
-import { verify } from "../screens/verify.js";
 import { heading } from "../ui/blocks.js";
 import { el, fill, moveTo, part } from "../ui/dom.js";
 import { icon } from "../ui/icons.js";
@@ -23,24 +10,8 @@ import { failure } from "../ui/work.js";
 /** @import { IconName } from "../ui/icons.js" */
 /** @import { Screen } from "../ui/links.js" */
 
-/** @type {Map<string, [screen: Screen, under: string]>} Each screen, with the item of the menu that it belongs to. */
-const screens = new Map([
-  ["", [lookup, "lookup"]],
-  ["lookup", [lookup, "lookup"]],
-  ["history", [history, "lookup"]],
-  ["verify", [verify, "verify"]],
-  ["about", [about, "about"]],
-  ["key", [key, "key"]],
-  ["mine", [mine, "mine"]],
-  ["join", [join, "mine"]],
-  ["numbers", [numbers, "mine"]],
-  ["record", [record, "mine"]],
-  ["contact", [contact, "mine"]],
-  ["changes", [changes, "changes"]],
-  ["sale", [sale, "sale"]],
-  ["sign", [sign, "sign"]],
-  ["review", [review, "sign"]],
-]);
+/** @type {Map<string, [screen: Screen, under: string]> | undefined} A first lookup need not wait for the other screens' files. */
+let screens;
 
 /** @type {(string | [screen: string, label: string, icon: IconName])[]} */
 const menu = [
@@ -71,16 +42,22 @@ function drawMenu(current) {
 
 let leaving = new AbortController();
 
-function draw() {
+async function draw() {
   leaving.abort();
-  leaving = new AbortController();
+  const { signal } = (leaving = new AbortController());
   const { screen, parameters } = here();
-  const [drawScreen, under] = screens.get(screen) ?? [missing, ""];
-  drawMenu(under);
+  const isLookup = screen === "" || screen === "lookup";
   try {
+    if (!isLookup && !screens) {
+      fill(part("screen"));
+      ({ screens } = await import("../screens/all.js"));
+      if (signal.aborted) return;
+    }
+    const [drawScreen, under] = isLookup ? [lookup, "lookup"] : (screens?.get(screen) ?? [missing, ""]);
+    drawMenu(under);
     fill(
       part("screen"),
-      drawScreen((name) => parameters.get(name) ?? "", leaving.signal),
+      drawScreen((name) => parameters.get(name) ?? "", signal),
     );
   } catch (error) {
     // As when the browser denies this page its storage.
@@ -95,8 +72,8 @@ function moveToHeading() {
 }
 
 export function startRouter() {
-  draw();
-  addEventListener("hashchange", () => (draw(), moveToHeading()));
+  void draw();
+  addEventListener("hashchange", () => void draw().then(moveToHeading));
   // Following the link would replace the screen's address.
   part("skip").onclick = (event) => (event.preventDefault(), moveTo(part("main")));
 }
