@@ -10,7 +10,6 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
@@ -96,7 +95,11 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 	switch s := w.Statement().(type) {
 	case *trust.Fence:
 		closed = s.Epoch
-		g.Done = fmt.Sprintf("The order to fence epoch %d is drafted. Nothing is stopped yet: writes stop once it is signed and sent.", closed)
+		writes := "Nothing is stopped yet: writes stop once it is signed and sent."
+		if w.IsFenced {
+			writes = board.StoppedEarlier
+		}
+		g.Done = fmt.Sprintf("The order to fence epoch %d is drafted. %s", closed, writes)
 	case *trust.Record:
 		closed = s.Epoch - 1
 		words[1] = "check"
@@ -126,7 +129,7 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 	g.add("You", send)
 	g.byFile = fmt.Sprintf("Only for those who cannot use the mailbox: %s Put what comes back in %s. Without `attend`, they run:\n     %s",
 		send, inbox, output.CommandLine(words...))
-	if words[1] == "sign" && !f.fenceAnyway && posted == nil {
+	if words[1] == "sign" && !f.fenceAnyway && !w.IsFenced && posted == nil {
 		ready := []string{"trustee", "check", recovery.RecordFile, "--wait", "--trust", "trust", "--dir", "mine", "--key", "mine.key"}
 		ready = append(ready, f.receiptFlags()...)
 		if f.ruling != "" {
@@ -161,12 +164,13 @@ func (f *recoverFlags) receiptFlags() (words []string) {
 	return words
 }
 
-func (f *recoverFlags) refusalGuide(cmd *cobra.Command, r *findings.Refusal) *guide {
+func (f *recoverFlags) refusalGuide(cmd *cobra.Command, o *recovery.Outcome, r *findings.Refusal) *guide {
 	g := &guide{Done: "The recovery is refused, and no epoch was opened. Nothing is fenced, and writes go on."}
-	order, _ := durable.Load(filepath.Join(f.dir, recovery.FenceFile), trust.ParseFence)
-	fenced, _ := durable.Load(filepath.Join(f.dir, recovery.TrustFile), trust.Parse)
-	if order != nil && fenced != nil && fenced.Current().CheckFence(order) == nil {
-		g.Done = "The recovery is refused, and no epoch is open yet. The fence is signed, so take writes to be stopped."
+	switch {
+	case o.IsFenced:
+		g.Done = "The recovery is refused, and no epoch is open yet. The witnesses hold a fence, so writes are stopped."
+	case o.FenceSent:
+		g.Done = "The recovery is refused, and no epoch is open yet. The fence has been sent, and too few witnesses have answered to show whether writes go on."
 	}
 	if r.Cause == findings.UndecidedIrregular && f.irregular == "" {
 		again := output.SameCommand(cmd, "signed")

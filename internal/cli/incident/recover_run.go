@@ -133,7 +133,7 @@ func (f *recoverFlags) desk(ctx context.Context, o *recovery.Options) *commander
 func (f *recoverFlags) stopAt(cmd *cobra.Command, signatures ceremony.Signatures, outcome *recovery.Outcome, failure error) stop {
 	waiting, waits := errors.AsType[*ceremony.Waiting](failure)
 	if refusal, refused := errors.AsType[*findings.Refusal](failure); refused {
-		return stop{Outcome: outcome, guide: f.refusalGuide(cmd, refusal), err: failure}
+		return stop{Outcome: outcome, guide: f.refusalGuide(cmd, outcome, refusal), err: failure}
 	}
 	if failure != nil && !waits && !errors.As(failure, new(*recovery.Unfinished)) {
 		return stop{err: failure}

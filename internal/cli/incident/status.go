@@ -39,7 +39,8 @@ func statusCommand() *cobra.Command {
 
   none       nothing is proposed, and the first epoch is open
   proposed   the fence waits for signatures, and writes go on
-  fenced     it has them, and the record is not yet drafted
+  signed     it has them, and writes go on until the commander's command sends it
+  fenced     the witnesses hold a fence, and the record is not yet drafted
   drafted    the record waits for signatures
   opening    it has them
   complete   nothing is proposed, and the last recovery or upkeep has opened its epoch
@@ -77,9 +78,13 @@ func readBoard(ctx context.Context, trusted *trust.Chain, key *sig.PrivateKey) (
 	defer witnesses.Close()
 	asking, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
-	shown, err := witnesses.Survey(asking, trusted, gate.Survey{})
+	heard := gate.Survey{}
+	shown, err := witnesses.Survey(asking, trusted, heard)
 	if err != nil {
 		warnings = append(warnings, fmt.Sprintf("there may be a fence or a later epoch that this does not show: %v", err))
+	}
+	if e := shown.Chain.Current(); shown.Fence != nil && mayStillCosign(e, heard) >= e.Config.Witnesses.Quorum {
+		warnings = append(warnings, "too few witnesses are known to hold the fence, so whoever has the log key may still write: the commander must run the command again")
 	}
 	view, err := readMailbox(ctx, shown.Chain, key)
 	if err != nil {
@@ -90,8 +95,18 @@ func readBoard(ctx context.Context, trusted *trust.Chain, key *sig.PrivateKey) (
 		warnings = append(warnings, err.Error())
 	}
 	b := board.Read(shown.Chain, view.Letters)
-	b.Fence = shown.Fence
+	b.Closed, b.Fence = shown.Fence != nil, shown.Fence
 	return b, warnings, nil
+}
+
+// mayStillCosign counts the witnesses that have not said that e is closed.
+func mayStillCosign(e *trust.Epoch, heard gate.Survey) (count int) {
+	for _, w := range e.Config.Witnesses.Members {
+		if status := heard[w.Key]; status.Epoch < e.Number || status.Epoch == e.Number && !status.Fenced {
+			count++
+		}
+	}
+	return count
 }
 
 func readMailbox(ctx context.Context, chain *trust.Chain, key *sig.PrivateKey) (mailbox.View, error) {

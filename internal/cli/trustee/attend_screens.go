@@ -59,7 +59,11 @@ func (s *session) fenceScreen(o *attendance.Offer) (string, *attendance.Shown) {
 	default:
 		fmt.Fprintf(&w, "\nNOT YET KNOWN: who loses and gains, since this machine has not finished its replay. You will see that before you sign the record.\n%s", describeDraft(shown.Ruling))
 	}
-	fmt.Fprintf(&w, "\n%sThe fence stops all writes until the record is signed, and cannot be lifted.\n", s.colleagues(s.offers.Status(o, time.Now())))
+	writes := "The fence stops all writes until the record is signed, and cannot be lifted."
+	if s.beganFenced {
+		writes = board.StoppedEarlier
+	}
+	fmt.Fprintf(&w, "\n%s%s\n", s.colleagues(s.offers.Status(o, time.Now())), writes)
 	writeWords(&w, o)
 	return w.String(), shown
 }
@@ -206,7 +210,7 @@ func (s *session) sayWaiting(action attendance.Action, o *attendance.Offer, draf
 	case attendance.AwaitQuorum:
 		line = "Ready. Waiting for a quorum to be ready too. " + strings.TrimSpace(s.colleagues(s.offers.Status(o, time.Now())))
 	case attendance.AwaitRecord:
-		line = "Waiting for the record."
+		line = "Waiting for the record. A signed fence stops nothing until the commander's command sends it: `cadastre incident status` shows whether it has."
 	case attendance.CheckRecord:
 		line = "The record has come. Recomputing it."
 	default:

@@ -277,7 +277,7 @@ func (s *session) standingOf(o *attendance.Offer) attendance.Draft {
 	if !d.HasRecord && !d.Refused {
 		status := s.offers.Status(o, time.Now())
 		willing := slices.DeleteFunc(slices.Clone(status.Trustees), func(t board.Trustee) bool { return !t.Ready && !t.Signed && t.Name != s.me.Name })
-		d.Fenced, d.QuorumReady = status.Stage != board.Proposed, len(willing) >= status.Quorum
+		d.Fenced, d.QuorumReady = !status.AwaitsFence(), len(willing) >= status.Quorum
 	}
 	return d
 }

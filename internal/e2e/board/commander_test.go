@@ -115,3 +115,30 @@ func TestAScriptCollectsSignaturesFromTheMailboxAndFromFiles(t *testing.T) {
 		t.Errorf("afterwards: %+v", got)
 	}
 }
+
+func TestOnlyTheWitnessesSayThatWritesAreStopped(t *testing.T) {
+	s := newScene(t)
+	commander := s.operator()
+	attending := []*program{s.trustee(0).attend(), s.trustee(1).attend(), s.trustee(2).attend()}
+	first := commander.start(recoverArgs()...)
+	words := first.words()
+	s.Expect(first.exits(3), "Nothing is stopped yet")
+	for _, trustee := range attending {
+		trustee.signs(fenceQuestion, words)
+	}
+	for len(commander.status().Signed()) < 3 {
+		s.pause()
+	}
+	if got := commander.status(); got.Stage != board.Signed || !strings.Contains(got.Next, "WRITES GO ON") {
+		t.Errorf("with a fence that nobody has sent: %+v", got)
+	}
+	s.Enrol(s.Client(), "STILL-SAVED")
+	s.Expect(commander.run(3, recoverArgs()...), "Epoch 1 is fenced")
+
+	// The commander's machine is lost, and another begins anew.
+	s.Expect(s.operator().run(3, recoverArgs("--fence-anyway")...), "WRITES ARE STOPPED already", "!Nothing is (stopped|fenced)", "!Writes then stop")
+	if got := commander.status(); got.Stage != board.Fenced || !strings.Contains(got.Next, "3 more of the trustees sign the fence") || got.Warnings != nil {
+		t.Errorf("with a second proposal in a fenced epoch: %+v", got)
+	}
+	s.Expect(s.trustee(3).attend().await(fenceQuestion), "WRITES ARE STOPPED already")
+}

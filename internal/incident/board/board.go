@@ -15,8 +15,10 @@ import (
 // A Board is the letters of one look at the mailbox, read against a chain.
 type Board struct {
 	Chain *trust.Chain
-	// Fence, if the caller has set it, is the order by which the witnesses say that the chain's newest epoch is closed.
-	Fence *trust.Fence
+	// Closed says that the witnesses hold a fence of the chain's newest epoch, and Fence is that order, if the caller has it.
+	// No letter shows either: a fence that a quorum has signed stops nothing until it is sent.
+	Closed bool
+	Fence  *trust.Fence
 	// Calls have passed Call.Check. There may be several, of which only people can tell the right one.
 	Calls []PostedCall
 	// Replies are by the key of a trustee of the chain's newest epoch.
@@ -58,6 +60,7 @@ func Read(chain *trust.Chain, letters []mailbox.Letter) *Board { return New(chai
 // same Call, since each colleague's note of progress would otherwise have every record parsed again, and every thief's letter.
 func (b *Board) Next(letters []mailbox.Letter) *Board {
 	next := New(b.Chain)
+	next.Closed, next.Fence = b.Closed, b.Fence
 	for _, l := range letters {
 		if l.Role == mailbox.Commander {
 			next.parsed[l.From] = b.parsed[l.From]

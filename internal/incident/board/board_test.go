@@ -198,6 +198,8 @@ func TestTheStageFollowsCheckedSignatures(t *testing.T) {
 	}
 	expect(call, board.Proposed, 0)
 	signAll(call.Fence)
+	expect(call, board.Signed, config.TrusteeQuorum)
+	b.Closed = true
 	expect(call, board.Fenced, config.TrusteeQuorum)
 	if len(call.Fence.Signatures) > 0 {
 		t.Error("the call itself was changed")

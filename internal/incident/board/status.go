@@ -1,7 +1,6 @@
 package board
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,14 +24,18 @@ type Stage string
 const (
 	None     Stage = "none"     // nothing is proposed, and the first epoch is still open
 	Proposed Stage = "proposed" // the fence waits for signatures
-	Fenced   Stage = "fenced"   // it has them, and no record is drafted
-	Drafted  Stage = "drafted"  // the record waits for signatures
+	Signed   Stage = "signed"   // it has them, and the witnesses have yet to get it
+	Fenced   Stage = "fenced"   // the witnesses hold a fence, and no record is drafted
+	Drafted  Stage = "drafted"  // the record, which holds their answers, waits for signatures
 	Opening  Stage = "opening"  // it has them
 	Complete Stage = "complete" // nothing is proposed, and the last recovery or upkeep has opened its epoch
 
 	// Contested is only for an Overview of several proposals.
 	Contested Stage = "contested"
 )
+
+// StoppedEarlier is said of a proposal whose epoch another fence has closed, as that of an upkeep which was given up.
+const StoppedEarlier = "WRITES ARE STOPPED already, by an earlier fence, and stay so until a record is signed."
 
 // A Status is where one call stands.
 type Status struct {
@@ -70,6 +73,11 @@ func (s *Status) Ready() []string { return s.names(func(t Trustee) bool { return
 
 // Signed names those who have signed the newest statement.
 func (s *Status) Signed() []string { return s.names(func(t Trustee) bool { return t.Signed }) }
+
+// AwaitsFence reports whether the call's own fence lacks a quorum. An earlier one may have stopped writes all the same.
+func (s *Status) AwaitsFence() bool {
+	return (s.Stage == Proposed || s.Stage == Fenced) && len(s.Signed()) < s.Quorum
+}
 
 // LacksReady is how many more trustees must get ready for a quorum to be, counting those who have signed.
 func (s *Status) LacksReady() int {
@@ -111,7 +119,7 @@ func (b *Board) Overview(now time.Time) (_ *Status, several []*Status) {
 		for i := range s.Trustees {
 			s.Trustees[i].Signed, s.Trustees[i].SignedFence, s.Trustees[i].SignedRecord = false, false, false
 		}
-		if b.Fence != nil {
+		if b.Closed {
 			s.Next = "Writes are stopped. " + s.Next
 		}
 	}
@@ -128,12 +136,18 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 	case call != nil:
 		proposal = call.Proposal.Digest()
 		s.Stage, s.Kind, s.Reason, s.Words = Proposed, call.Proposal.Kind, call.Proposal.Reason, call.Words()
-		if onFence = e.Config.Signers(b.Signed(cmp.Or(b.Fence, call.Fence))); len(onFence) >= s.Quorum {
+		fence := call.Fence
+		if b.Fence != nil && b.Fence.Digest() == fence.Digest() { // which has the signatures that came by file too
+			fence = b.Fence
+		}
+		if onFence = b.signers(fence); b.Closed {
 			s.Stage = Fenced
+		} else if len(onFence) >= s.Quorum {
+			s.Stage = Signed
 		}
 		if call.Record != nil {
 			s.Stage, record = Drafted, call.Record.Digest()
-			if onRecord = e.Config.Signers(b.Signed(call.Record)); len(onRecord) >= s.Quorum {
+			if onRecord = b.signers(call.Record); len(onRecord) >= s.Quorum {
 				s.Stage = Opening
 			}
 		}
@@ -149,7 +163,7 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 	checked, newest := b.checkedUpTo()
 	for _, t := range e.Config.Trustees {
 		line := Trustee{Name: t.Name, State: Absent, SignedFence: slices.Contains(onFence, t), SignedRecord: slices.Contains(onRecord, t)}
-		if line.Signed = line.SignedRecord; s.Stage == Proposed || s.Stage == Fenced {
+		if line.Signed = line.SignedRecord; s.Stage == Proposed || s.Stage == Signed || s.Stage == Fenced {
 			line.Signed = line.SignedFence
 		}
 		if reply, ok := b.Replies[t.Key]; ok {
@@ -162,6 +176,20 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 	}
 	s.Next = s.next(call)
 	return s
+}
+
+// signers are the trustees who have signed s, on s itself or in a reply.
+func (b *Board) signers(s trust.Statement) []trust.Trustee {
+	config, digest := &b.Chain.Current().Config, s.Digest()
+	onFile := config.Signers(s)
+	return slices.DeleteFunc(slices.Clone(config.Trustees), func(t trust.Trustee) bool {
+		if reply, ok := b.Replies[t.Key]; ok {
+			if _, isGood := reply.signatureOf(digest, t.Key); isGood {
+				return false
+			}
+		}
+		return !slices.Contains(onFile, t)
+	})
 }
 
 // checkedUpTo returns the time of each ready trustee's checkpoint, if that is fully cosigned, and the latest of them.
@@ -213,12 +241,19 @@ func (s *Status) next(call *Call) string {
 		return "Nothing is proposed."
 	case s.Stage == Complete:
 		return fmt.Sprintf("The %s is complete: epoch %d is open, and nothing more is proposed.", s.Kind, s.Epoch)
-	case s.Stage == Proposed && s.LacksReady() > 0 && !call.Proposal.FenceAnyway:
-		return fmt.Sprintf("%d more of the trustees must get ready, with `cadastre trustee attend`. Nothing is fenced.", s.LacksReady())
-	case s.Stage == Proposed:
-		return fmt.Sprintf("The commander reads the words aloud, and %d more of the trustees sign the fence. Writes then stop.", lacking)
 	case s.Stage == Fenced && call == nil:
 		return "Writes are stopped, and the mailbox shows no commander. One may be going on by files."
+	case s.AwaitsFence():
+		now, then := "Nothing is fenced.", "Writes then stop."
+		if s.Stage == Fenced {
+			now, then = StoppedEarlier, StoppedEarlier
+		}
+		if s.LacksReady() > 0 && !call.Proposal.FenceAnyway {
+			return fmt.Sprintf("%d more of the trustees must get ready, with `cadastre trustee attend`. %s", s.LacksReady(), now)
+		}
+		return fmt.Sprintf("The commander reads the words aloud, and %d more of the trustees sign the fence. %s", lacking, then)
+	case s.Stage == Signed:
+		return "The fence is signed, and WRITES GO ON until the commander's command sends it. If that command has ended, the commander must run it again."
 	case s.Stage == Fenced:
 		return "Writes are stopped. The commander's command drafts the record."
 	case s.Stage == Drafted:

@@ -31,6 +31,8 @@ type Waiting struct {
 	Have, Need  int
 	// Chain ends with the epoch whose trustees are to sign.
 	Chain *trust.Chain
+	// IsFenced is for the job to set, if the witnesses hold a fence of that epoch. It may be another than the one that waits.
+	IsFenced bool
 
 	review *Review
 }

@@ -48,6 +48,8 @@ type Desk struct {
 
 	drafter  *sig.PrivateKey
 	proposal *board.Proposal
+	// isFenced is as in the last ceremony.Waiting.
+	isFenced bool
 	// session is nil while there is no mailbox to try.
 	session *session
 	told    once
@@ -90,6 +92,7 @@ func (d *Desk) Collect(ctx context.Context, w *ceremony.Waiting) ([]trust.Statem
 		return nil, err
 	}
 	d.connect(ctx, w.Chain)
+	d.isFenced = w.IsFenced
 	copies := d.returned(w)
 	if copies != nil {
 		return copies, nil
@@ -138,7 +141,7 @@ func (d *Desk) Status() *board.Status {
 	if d.problem() != nil {
 		return nil
 	}
-	return d.session.status()
+	return d.session.status(d.isFenced)
 }
 
 // Close ends the use of the mailbox. A command that waited, and ends before the fence is signed, takes its proposal back:

@@ -44,7 +44,7 @@ func (n *narrator) tell(s *board.Status) {
 			n.last.Trustees[i], n.toldAt[i] = t, time.Now()
 		}
 	}
-	if s.Stage == board.Proposed && !wasReady && s.LacksReady() == 0 {
+	if s.AwaitsFence() && !wasReady && s.LacksReady() == 0 {
 		n.log.Printf("A quorum is ready. Read the words aloud: %s", s.Words)
 	}
 }

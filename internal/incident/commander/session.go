@@ -248,20 +248,23 @@ func (s *session) problem() error {
 	return cmp.Or(s.unread, s.unfit, s.unposted)
 }
 
-func (s *session) status() *board.Status {
+// status takes the witnesses' word on the fence from its caller.
+func (s *session) status(isFenced bool) *board.Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.call == nil {
 		return nil
 	}
-	status := s.board.Status(s.call, time.Now())
+	b := *s.board
+	b.Closed = isFenced
+	status := b.Status(s.call, time.Now())
 	status.Commander = s.key
 	return status
 }
 
 // close takes back a proposal whose fence lacks a quorum, if withdraws is set.
 func (s *session) close(withdraws bool) {
-	if status := s.status(); withdraws && status != nil && status.Stage == board.Proposed && s.problem() == nil && !s.isClosed.Load() {
+	if status := s.status(false); withdraws && status != nil && status.AwaitsFence() && s.problem() == nil && !s.isClosed.Load() {
 		s.mu.Lock()
 		s.call = nil
 		s.send(nil)

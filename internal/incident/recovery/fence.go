@@ -193,6 +193,22 @@ func FencedEpoch(dir string) uint64 {
 	return directory(dir).sentFence()
 }
 
+// isFenced reports whether the witnesses showed a fence of the newest epoch, or so many have answered this one that the rest are no quorum.
+func (v *view) isFenced() bool {
+	e := v.chain.Current()
+	if v.isClosed || v.dir.sentFence() != e.Number {
+		return v.isClosed
+	}
+	held, _ := durable.Load(v.dir.path(answersFile), parseAnswers) // the steps report damage
+	open := len(e.Config.Witnesses.Members)
+	for _, answer := range held {
+		if _, role := e.Cosigner(answer.Cosigner); role == trust.Witness {
+			open--
+		}
+	}
+	return open < e.Config.Witnesses.Quorum
+}
+
 // sentFence returns the epoch whose fence an unfinished recovery has begun to send, or 0.
 func (d directory) sentFence() uint64 {
 	order, _ := durable.Load(d.path(FenceFile), trust.ParseFence) // Run reports damage

@@ -104,6 +104,8 @@ type Outcome struct {
 	Recovered *state.State
 	// Addresses are those of the trust file that still hold under Record.
 	Addresses trust.Addresses
+	// FenceSent says that this recovery has begun to send its fence, and IsFenced that the witnesses hold one, of whoever's sending.
+	FenceSent, IsFenced bool
 	// Earlier is set if it was complete before this run.
 	Earlier bool
 	// Superseded is set if a later epoch opened while the fence waited for signatures. Another run drafts it anew.
@@ -147,6 +149,11 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 		if outcome.Verified != nil {
 			return outcome, err
 		}
+		outcome.FenceSent, outcome.IsFenced = p.view.dir.sentFence() != 0, p.view.isFenced()
+		waiting, waits := errors.AsType[*ceremony.Waiting](err)
+		if waits {
+			waiting.IsFenced = outcome.IsFenced
+		}
 		if outcome.Record != nil {
 			outcome.Addresses = p.view.addressesUnder(outcome.Record)
 		}
@@ -157,7 +164,7 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 		epoch := p.view.chain.Current().Number
 		outcome.Superseded, awaited = awaited != 0 && outcome.Record == nil && epoch > awaited, epoch
 		var more *ceremony.Signatures
-		if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits && options.Await != nil && !outcome.Superseded {
+		if waits && options.Await != nil && !outcome.Superseded {
 			more = options.Await(outcome, waiting, func() { p.meanwhile(ctx) })
 		}
 		if more == nil {

@@ -16,6 +16,7 @@ package upkeep
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -274,6 +275,9 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 		return nil, err
 	}
 	if err := j.gather(order, fenceFile); err != nil {
+		if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits {
+			_, waiting.IsFenced, _ = cosigners.LearnPromptly(ctx, client, reached, nil) // the roll call has heard a quorum
+		}
 		return nil, err
 	}
 	if err := durable.WriteFile(j.path(sentFile), order.Marshal(), 0o644); err != nil {
