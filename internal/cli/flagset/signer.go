@@ -42,9 +42,10 @@ func (f *Yes) Add(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.given, "yes", false, "sign without asking")
 }
 
-// Confirm asks a person at a terminal whether to sign.
-func (f *Yes) Confirm(cmd *cobra.Command) error {
-	if f.given || !term.IsTerminal(int(os.Stdin.Fd())) {
+// Confirm asks whether to sign. A member's script, which has no terminal, is not asked. A key that may be a trustee's
+// always is, since a person who signs over ssh or in a container has no terminal either.
+func (f *Yes) Confirm(cmd *cobra.Command, mayBeTrustee bool) error {
+	if f.given || !mayBeTrustee && !term.IsTerminal(int(os.Stdin.Fd())) {
 		return nil
 	}
 	return input.AskToSign(cmd, "yes")

@@ -92,7 +92,7 @@ func changeSignCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sign FILE [COPY]... --key FILE",
 		Short: "Add a signature to a change, offline",
-		Long: "Add a signature to FILE, and any that are on copies of it. It says what the change does, and at a terminal asks before signing. " +
+		Long: "Add a signature to FILE, and any that are on copies of it. It says what the change does, and asks before signing if there is a terminal, or if a key may be a trustee's. " +
 			"It needs the trust file, and asks a replica, if one is in reach, what the change would end. A trustee's key signs only a change whose stamp the log is proven to have reached.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -110,10 +110,11 @@ func changeSignCommand() *cobra.Command {
 			}
 			defer done()
 			d.print(cmd.ErrOrStderr(), reviewToSign(cmd, c, d.Bundle))
-			if err := checkToSign(cmd, &flags, c, d.Bundle); err != nil {
+			mayBeTrustee, err := checkToSign(cmd, &flags, c, d.Bundle)
+			if err != nil {
 				return err
 			}
-			if err := yes.Confirm(cmd); err != nil {
+			if err := yes.Confirm(cmd, mayBeTrustee); err != nil {
 				return err
 			}
 			if err := d.signWith(&flags); err != nil {
@@ -131,10 +132,12 @@ func changeSignCommand() *cobra.Command {
 func changeSubmitCommand() *cobra.Command {
 	var flags signerFlags
 	var keep, drop, replace bool
+	var yes flagset.Yes
 	cmd := &cobra.Command{
 		Use:   "submit FILE [COPY]...",
 		Short: "Submit a signed change; doing so again is safe",
 		Long: `Submit a change with the signatures on FILE, on copies of it, and by any --key.
+Before a trustee's key signs, it says what the change does, and asks.
 
 The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is unknown.`,
 		Args: cobra.MinimumNArgs(1),
@@ -153,6 +156,12 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			if err := checkToSubmit(cmd, &flags.Signer, c, d.Bundle); err != nil {
 				return err
 			}
+			if keys, _ := flags.ReadKeys(); hasTrustee(c, keys) { // checkToSubmit has read them, and brought the chain up to date
+				d.print(cmd.ErrOrStderr(), reviewToSign(cmd, c, d.Bundle))
+				if err := yes.Confirm(cmd, true); err != nil {
+					return heldBack(d.Bundle, err)
+				}
+			}
 			given := signedSoFar(d.Bundle)
 			if err := d.signWith(&flags.Signer); err != nil {
 				return err
@@ -167,6 +176,7 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 		},
 	}
 	flags.Add(cmd)
+	yes.Add(cmd)
 	// --drop-assignments is off because the signers saw less. Turn it on once they agree to the rest.
 	cmd.Flags().BoolVar(&drop, "drop-assignments", false, "let a transfer drop assignments and routes that its drafter did not see")
 	// --keep-assignments is off because the signers saw no assignments. Turn it on once they agree that the buyer gets them.

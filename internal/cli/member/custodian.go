@@ -162,11 +162,12 @@ func custodyFileCommand(cmd *cobra.Command, out func(path string) string) {
 		if err != nil {
 			return err
 		}
-		if err = reviewCustody(cmd, &flags, file); err != nil && out(args[0]) == "" {
+		mayBeTrustee, err := reviewCustody(cmd, &flags, file)
+		if err != nil && out(args[0]) == "" {
 			return settleCustody(cmd, &flags.Client, file, err)
 		}
 		if err == nil && len(flags.KeyFiles) > 0 {
-			err = yes.Confirm(cmd)
+			err = yes.Confirm(cmd, mayBeTrustee)
 		}
 		if err != nil {
 			return err
@@ -176,21 +177,21 @@ func custodyFileCommand(cmd *cobra.Command, out func(path string) string) {
 }
 
 // reviewCustody says what a file does, or refuses it. It goes by proven answers, since anyone may have written the file.
-func reviewCustody(cmd *cobra.Command, flags *flagset.Signer, file *custody.File) error {
+func reviewCustody(cmd *cobra.Command, flags *flagset.Signer, file *custody.File) (mayBeTrustee bool, _ error) {
 	c, done, err := openToSign(cmd, flags.Client)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer done()
 	// An appointment goes by its own proofs, or each claim since its drafting would void all of it. The leader refuses that one order.
 	proven, unproven := file.Enclosed(c.Chain())
 	if unproven != nil || file.IsClaim && isInReach(cmd, c) {
 		if proven, err = file.LookUp(cmd.Context(), c); err != nil {
-			return fmt.Errorf("its holders cannot be checked, so have it drafted again, or sign where a replica answers: %w", errors.Join(unproven, err))
+			return false, fmt.Errorf("its holders cannot be checked, so have it drafted again, or sign where a replica answers: %w", errors.Join(unproven, err))
 		}
 	}
 	if err := file.Check(proven, &c.Chain().Current().Config); err != nil {
-		return fmt.Errorf("nothing was signed or sent: %w", err)
+		return false, fmt.Errorf("nothing was signed or sent: %w", err)
 	}
 	if file.IsClaim {
 		fmt.Fprintf(cmd.ErrOrStderr(), "The claim gives holder %q to key %s, for good.\n", proven[file.Holders[0]].Handle, file.Key)

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"net/http/httptest"
@@ -39,6 +40,8 @@ type desk struct {
 	ctx                context.Context
 	dir, replica, down string
 	alice, bob         entry.HolderID
+	// answer is what the person at the desk types, if not yes.
+	answer string
 }
 
 func newDesk(t *testing.T) *desk { return newDeskUnder(t, rules.Version) }
@@ -86,6 +89,7 @@ func (d *desk) try(line string) (said string, _ error) {
 	root.PersistentFlags().Bool("json", false, "")
 	root.AddCommand(Commands()...)
 	root.SetArgs(args)
+	root.SetIn(strings.NewReader(cmp.Or(d.answer, "yes\n")))
 	root.SetOut(&out)
 	root.SetErr(&out)
 	err := root.ExecuteContext(d.ctx)

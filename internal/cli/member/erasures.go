@@ -218,7 +218,7 @@ func erasuresSignCommand() *cobra.Command {
 				}
 			}
 			fmt.Fprint(cmd.ErrOrStderr(), s.Describe())
-			if err := yes.Confirm(cmd); err != nil {
+			if err := yes.Confirm(cmd, true); err != nil {
 				return err
 			}
 			if err := sig.UseEach(keys, s.Sign); err != nil {

@@ -26,14 +26,14 @@ func hasTrustee(c *client.Client, keys []*sig.PrivateKey) bool {
 }
 
 // checkToSign is checkStamps, and also keeps trustees from signing an order that a holder could outrun.
-func checkToSign(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b client.Bundle) error {
+func checkToSign(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b client.Bundle) (mayBeTrustee bool, _ error) {
 	keys, err := flags.ReadKeys()
 	if err != nil {
-		return err
+		return false, err
 	}
 	for _, change := range b {
 		if err := precheck.FitsAnOrder(change); err != nil && hasTrustee(c, keys) {
-			return err
+			return true, err
 		}
 	}
 	return checkStamps(cmd, flags, c, b)
@@ -50,7 +50,7 @@ func checkToSubmit(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, 
 		return nil
 	}
 	if err == nil {
-		err = checkToSign(cmd, flags, c, b)
+		_, err = checkToSign(cmd, flags, c, b)
 	}
 	return heldBack(b, err)
 }
@@ -69,20 +69,21 @@ func knowsContext(c *client.Client, b client.Bundle) bool {
 }
 
 // checkStamps keeps the keys from signing a post-dated change, which as an order no later one could outrank.
-func checkStamps(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b client.Bundle) error {
+// It reports whether one of them may be a trustee's. A trust file that does not prove the stamp may be too old to tell.
+func checkStamps(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b client.Bundle) (mayBeTrustee bool, _ error) {
 	keys, err := flags.ReadKeys()
 	if err != nil || len(keys) == 0 {
-		return err
+		return false, err
 	}
 	// This comes first, and for every key, since the trust file may be older than a trustee's appointment.
 	unproven := c.CheckStamp(cmd.Context(), b.Newest())
 	if errors.Is(unproven, client.ErrPostdated) {
-		return unproven
+		return true, unproven
 	}
 	byTrustee := func() bool { return hasTrustee(c, keys) }
 	if ahead := aheadOfClock(b); ahead > 0 && (byTrustee() || isInReach(cmd, c) && byTrustee()) {
 		if ahead > clockSlack || !sleep.For(cmd.Context(), ahead) {
-			return fmt.Errorf("%w: its stamp is at least %s ahead of this machine's clock, so it could outrank later orders; have it drafted again, or set the clock", client.ErrPostdated, ahead.Round(time.Second))
+			return true, fmt.Errorf("%w: its stamp is at least %s ahead of this machine's clock, so it could outrank later orders; have it drafted again, or set the clock", client.ErrPostdated, ahead.Round(time.Second))
 		}
 	}
 	_, offline := errors.AsType[*client.UnavailableError](unproven)
@@ -91,13 +92,13 @@ func checkStamps(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b 
 	case !byTrustee():
 		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked, so a trustee must not sign it:", unproven)
 	case !knowsContext(c, b):
-		return errors.New("its stamp cannot be checked, since it is for an epoch that the trust file lacks: get a current trust file, or sign a recovery's order along with its record, by --member-keys")
+		return true, errors.New("its stamp cannot be checked, since it is for an epoch that the trust file lacks: get a current trust file, or sign a recovery's order along with its record, by --member-keys")
 	case offline:
-		return fmt.Errorf("no checkpoint in the file proves its stamp, so get a current trust file, have it drafted again, or sign where a replica answers: %w", unproven)
+		return true, fmt.Errorf("no checkpoint in the file proves its stamp, so get a current trust file, have it drafted again, or sign where a replica answers: %w", unproven)
 	default:
-		return unproven
+		return true, unproven
 	}
-	return nil
+	return unproven != nil || byTrustee(), nil
 }
 
 // aheadOfClock returns how far the highest seq is in the future, up to a year. Commands take a seq

@@ -222,7 +222,7 @@ func TestTheRegistryRecoversFromAStolenCustodianKey(t *testing.T) {
 	s.run(0, "custodian bind second.key --out appointment", "2 holder")
 	for n := 1; n <= 3; n++ {
 		s.run(2, "custodian submit appointment")
-		s.run(0, fmt.Sprintf("custodian sign appointment --key keys/trustee-%d.key", n))
+		s.run(0, fmt.Sprintf("custodian sign appointment --yes --key keys/trustee-%d.key", n))
 	}
 	s.run(0, "custodian submit appointment")
 	s.dump("NG|", "GH|")

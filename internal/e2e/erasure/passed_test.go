@@ -42,7 +42,8 @@ func TestTrusteesPassAMembersErasureOnToEveryMirror(t *testing.T) {
 	s.JSON(1, "erasures", "sign", file, "--key", keyFile, "--trust", s.Trust)
 	for _, trustee := range s.Keys.Trustees[:3] {
 		s.JSON(1, "erasures", "send", file, "--trust", s.Trust)
-		s.JSON(0, "erasures", "sign", file, "--key", trustee, "--trust", s.Trust)
+		s.JSON(1, "erasures", "sign", file, "--key", trustee, "--trust", s.Trust) // Nobody says yes.
+		s.JSON(0, "erasures", "sign", file, "--key", trustee, "--trust", s.Trust, "--yes")
 	}
 	for _, args := range [][]string{{"erasures", "draft", "--out", file}, {"lookup", "ACME", "--save", file}} {
 		if text, status := run(args...); status != 1 || !strings.Contains(text, "may hold signatures") {

@@ -36,7 +36,7 @@ func passOn(t *testing.T, s *site.Site) {
 		return status == 0 && strings.Count(text, ": 1.\n") == len(s.Mirrors)
 	})
 	for _, trustee := range s.Keys.Trustees[:3] {
-		s.JSON(0, "erasures", "sign", file, "--key", trustee, "--trust", s.Trust)
+		s.JSON(0, "erasures", "sign", file, "--key", trustee, "--trust", s.Trust, "--yes")
 	}
 	within(t, "every mirror takes it", func() bool { _, status := run("erasures", "send", file); return status == 0 })
 }

@@ -25,7 +25,7 @@ func testTrusteeSignsNoPostdatedOrder(t *testing.T, c *cluster.Cluster, binary s
 	if out := m.run(0, "change", "show", "late.change"); !strings.Contains(out, "post-dated") {
 		t.Errorf("the review does not warn:\n%s", out)
 	}
-	sign := []string{"change", "sign", "--key", c.Keys.Trustees[0]}
+	sign := []string{"change", "sign", "--yes", "--key", c.Keys.Trustees[0]}
 	down := m.front(func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
 	offline := slices.Concat(sign, []string{"--memory", "offline", "--replica", down, "--timeout", "100ms"})
 	m.run(1, append(sign, "late.change")...)

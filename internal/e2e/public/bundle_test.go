@@ -63,10 +63,10 @@ func TestManyChangesAreSignedInOneAct(t *testing.T) {
 	// A closure is one order, which drops no more than its signers saw.
 	run(0, "transfer --all --from BIG --to pool --drop-assignments --out closure", "300 transfers of 76,800 IPv4 addresses")
 	s.Check(os.WriteFile(filepath.Join(dir, "copy"), site.Must(os.ReadFile(filepath.Join(dir, "closure"))), 0o600))
-	run(0, "change sign closure --key t1 --key t2")
+	run(0, "change sign closure --yes --key t1 --key t2")
 	run(0, "change show closure", "warning on 300 transfers: an order needs 3 trustees")
 	run(2, "change submit closure", "Saved 0 of 300")
-	run(0, "change sign copy --key t3")
+	run(0, "change sign copy --yes --key t3")
 	run(0, "record create 10.201.0.0/25 netname=LATE --key big")
 	run(1, "change submit closure copy", "nothing was sent", "would drop 1 assignment")
 	for range 2 {

@@ -39,7 +39,7 @@ func TestAHolderThatSubmitsAnOrdersDraftFirstDoesNotStopIt(t *testing.T) {
 		s.write("copy.change", s.read(order))
 		s.run("change submit copy.change --key victim.key")
 		s.run(fill(c.undo), "--key", "victim.key")
-		s.run("change submit "+order, s.trustees("--key")[2:]...)
+		s.run("change submit --yes "+order, s.trustees("--key")[2:]...)
 		s.Expect(s.run("lookup "+fill(c.lookup)), fill(c.want))
 	}
 }
