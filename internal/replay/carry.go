@@ -40,7 +40,7 @@ func (r *Result) carry(decided uint64, scratch string) iter.Seq[*bases.Item] {
 				it.Repairs = claimed.mayEnd(opOf(action))
 			}
 			if keyOf(lines) == index {
-				line := readLine(lines.Record)
+				line := readLine(lines)
 				it.Verdict, it.Names, action = &line.Verdict, r.counts.straysAt(index), line.action
 			}
 			if it.Verdict != nil || it.Repairs || it.Remark != (bases.Remark{}) {

@@ -38,6 +38,8 @@ type Ledger struct {
 type Line struct {
 	verdict.Verdict
 	Causes []uint64
+	// Place counts the verdicts before it.
+	Place  int
 	action []byte
 }
 
@@ -108,9 +110,9 @@ func readCauses(r *codec.Reader) (causes []uint64) {
 	return causes
 }
 
-func readLine(b []byte) Line {
-	r := codec.NewReader(b)
-	line := Line{Causes: readCauses(&r)}
+func readLine(c *spill.Cursor) Line {
+	r := codec.NewReader(c.Record)
+	line := Line{Causes: readCauses(&r), Place: c.Place}
 	line.Verdict, line.action = verdict.Cut(r.Rest())
 	return line
 }
@@ -123,7 +125,7 @@ func (l *Ledger) Between(place, end int) iter.Seq[*Line] {
 	return func(yield func(*Line) bool) {
 		var line Line
 		for c := l.lines.At(place); !c.Done() && c.Place < end; c.Next() {
-			line = readLine(c.Record)
+			line = readLine(c)
 			if !yield(&line) {
 				return
 			}
@@ -139,7 +141,7 @@ func (l *Ledger) LineFinder() func(index uint64) *Line {
 		if !c.Seek(index) {
 			return nil
 		}
-		return new(readLine(c.Record))
+		return new(readLine(c))
 	}
 }
 

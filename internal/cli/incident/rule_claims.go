@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
@@ -29,8 +30,9 @@ func findClaimedLosses(in inquiry) (losses []*claimedLoss) {
 			continue
 		}
 		byHolder := map[entry.HolderID]*claimedLoss{}
-		for _, change := range in.Quarantine {
-			if change.Class != verdict.Voided || change.Earlier || change.Index < theft.From || !slices.Contains(change.Signers, theft.Key) {
+		isVoidedNow := func(c *findings.Change) bool { return c.Class == verdict.Voided && !c.Earlier && c.Index >= theft.From }
+		for change := range in.Every(isVoidedNow) {
+			if !slices.Contains(change.Signers, theft.Key) {
 				continue
 			}
 			for _, id := range change.Parties {

@@ -151,11 +151,7 @@ func writeLeftStanding(w io.Writer, f *findings.Findings, ruling rules.Ruling) {
 		briefPrinter(w, f).Brief(explain.NewCase(f).LeftStanding())
 	}
 	named := slices.Clone(ruling.Stolen)
-	for i := range f.Quarantine {
-		c := &f.Quarantine[i]
-		if f.Told(c) || !c.Class.IsUnexplained() && c.Forged == rules.None {
-			continue
-		}
+	for c := range f.Every(func(c *findings.Change) bool { return !f.Told(c) && c.IsForgery() }) {
 		for _, key := range c.Signers {
 			owner, known := f.Owners[key]
 			if known && owner == entry.Pool && !slices.ContainsFunc(named, func(t rules.Theft) bool { return t.Key == key }) {

@@ -90,7 +90,7 @@ func (r *Result) AddAccount(ctx context.Context) {
 // It reads entries through s, which is r's head, since r's own sources may have been closed.
 func (r *Result) Account(ctx context.Context, s *settle.Standing) *findings.Findings {
 	apart, f := *r, *r.Findings
-	f.Quarantine, f.Holders = slices.Clone(f.Quarantine), maps.Clone(f.Holders)
+	f.Quarantine, f.Marks, f.Holders = slices.Clone(f.Quarantine), slices.Clone(f.Marks), maps.Clone(f.Holders)
 	apart.Standing, apart.Findings = s, &f
 	apart.AddAccount(ctx)
 	return &f

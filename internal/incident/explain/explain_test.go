@@ -161,19 +161,6 @@ func TestASelectionTooLongForARecordIsRefusedAndNotCutShort(t *testing.T) {
 	}
 }
 
-func TestAFloodThatAnEarlierRecoverySetAsideIsNoNewIncident(t *testing.T) {
-	c, _ := caseOf(nil)
-	c.Quarantine, c.Unlisted = []findings.Change{{Class: verdict.Unauthorized, Earlier: true}}, 999
-	c.Classes, c.EarlierClasses = map[verdict.Class]int{verdict.Unauthorized: 1000}, map[verdict.Class]int{verdict.Unauthorized: 1000}
-	if impact := c.Impact(); !impact.IsEmpty() {
-		t.Error(impact.Sentences())
-	}
-	c.Classes[verdict.Unauthorized] += 500
-	if impact := c.Impact(); impact.Proven != 500 || impact.Judged != 0 {
-		t.Error(impact.Sentences())
-	}
-}
-
 func TestAHolderThatNeverHadAKeyIsNotSaidToNeedANewOne(t *testing.T) {
 	for lost, want := range []string{"had no key to begin with", "needs a new key"} {
 		touched := Touched{Holder: findings.Holder{Exists: true, Keyless: true, LostKeys: lost}}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,7 +26,7 @@ type Impact struct {
 	Dependent int `json:"dependent"`
 	// InDoubt counts the unauthorized changes that are not among Proven, since they may have rested on a false seal.
 	InDoubt int `json:"in_doubt,omitempty"`
-	// Partial is set after a flood, when all but those three and Victims are of only some of the verdicts.
+	// Partial is set after a flood, when the amounts are of only some of the verdicts. The counts and the holders that exist are of all.
 	Partial bool `json:"partial,omitempty"`
 	// GivesUp says that entries or branches are gone too. No count and no group of holders covers those.
 	GivesUp bool `json:"gives_up,omitempty"`
@@ -73,6 +74,8 @@ type Touched struct {
 	// held is from the findings' Held, and nil if they have none.
 	held                   *RangeSet
 	forged, gained, robbed bool
+	// mayLose says that it received a transfer that falls, which Loses may leave out.
+	mayLose bool
 	// rekeyed says that an order which travels with the record gives it a key.
 	rekeyed bool
 }
@@ -104,7 +107,6 @@ func (c Case) Impact() *Impact {
 	}
 	for i := range c.Quarantine {
 		if change := &c.Quarantine[i]; !c.Told(change) && change.Class != verdict.Superseded {
-			im.count(change, c.Doubt(change) != nil)
 			if im.ranges < maxRanges {
 				im.add(change, party)
 			} else {
@@ -112,9 +114,7 @@ func (c Case) Impact() *Impact {
 			}
 		}
 	}
-	if c.Unlisted > 0 {
-		im.countUnlisted(c.Findings)
-	}
+	im.count(c)
 	if im.Partial {
 		c.addHarms(party)
 	}
@@ -144,7 +144,7 @@ func (c Case) Impact() *Impact {
 	return im
 }
 
-// addHarms adds the victims whose changes are not listed, or came after maxRanges.
+// addHarms adds the holders whose changes are not listed, or came after maxRanges.
 func (c Case) addHarms(party func(entry.HolderID) *Touched) {
 	for _, harm := range c.Harms {
 		if c.Told(&findings.Change{Index: harm.Last, Earlier: harm.Earlier}) {
@@ -155,46 +155,35 @@ func (c Case) addHarms(party func(entry.HolderID) *Touched) {
 		t.Undone = max(t.Undone, harm.Undone)
 		t.robbed = t.robbed || harm.Robbed
 		t.forged = t.forged || harm.Forged
+		t.gained = t.gained || harm.Gained
+		t.mayLose = t.mayLose || harm.Received
 	}
 }
 
-func (im *Impact) count(change *findings.Change, inDoubt bool) {
-	switch {
-	case inDoubt:
-		im.InDoubt++
-		return
-	case change.Class == verdict.Dependent:
-		im.Dependent++
-	case change.Class == verdict.Voided && change.Forged == rules.None:
-		im.Judged++
-	default:
-		im.Proven++
-	}
-	if isRootCause(change) {
-		im.First, im.Last = cmp.Or(im.First, change), change
-	}
-	im.LastUndone = change
-}
-
-// countUnlisted raises the counts to those of all the verdicts that no earlier recovery gave.
-func (im *Impact) countUnlisted(f *findings.Findings) {
-	told := f.EarlierClasses
-	if f.UntoldFrom != nil && *f.UntoldFrom == 0 {
-		told = nil
-	}
-	fresh := func(class verdict.Class) int { return f.Classes[class] - told[class] }
-	unexplained := fresh(verdict.Unauthorized) + fresh(verdict.Inapplicable)
-	// Only listed changes say whether they are forged as well as voided, so the rest count as judged.
-	all := max(im.Proven+im.Judged, unexplained+fresh(verdict.Voided)-im.InDoubt)
-	forged := 0
-	for i := range f.Quarantine {
-		if change := &f.Quarantine[i]; !f.Told(change) && change.Forged != rules.None {
-			forged++
+// count goes through all the verdicts that no earlier recovery gave.
+func (im *Impact) count(c Case) {
+	const none = math.MaxUint64
+	var first, last, lastUndone uint64 = none, none, none
+	for change := range c.Judged() {
+		switch {
+		case c.Told(change) || change.Class == verdict.Superseded:
+			continue
+		case c.Doubt(change) != nil:
+			im.InDoubt++
+			continue
+		case change.Class == verdict.Dependent:
+			im.Dependent++
+		case change.Class == verdict.Voided && change.Forged == rules.None:
+			im.Judged++
+		default:
+			im.Proven++
 		}
+		if isRootCause(change) {
+			first, last = min(first, change.Index), change.Index
+		}
+		lastUndone = change.Index
 	}
-	im.Proven = max(im.Proven, unexplained+forged-im.InDoubt)
-	im.Judged = max(0, all-im.Proven)
-	im.Dependent = max(im.Dependent, fresh(verdict.Dependent))
+	im.First, im.Last, im.LastUndone = c.Skipped(first), c.Skipped(last), c.Skipped(lastUndone)
 }
 
 func (im *Impact) add(change *findings.Change, party func(entry.HolderID) *Touched) {
@@ -255,6 +244,9 @@ func (im *Impact) addTransfer(change *findings.Change, numbers Amount, from, to 
 // Gained reports whether it got numbers straight from a victim, or was enrolled by a root cause. A victim may have too.
 func (t *Touched) Gained() bool { return t.gained }
 
+// Dealt reports whether it gives up numbers, or after a flood may do so.
+func (t *Touched) Dealt() bool { return len(t.Loses) > 0 || t.mayLose }
+
 // Label is how the holder is shown.
 func (t *Touched) Label() string {
 	if t.ID == entry.Pool {
@@ -294,7 +286,7 @@ func (im *Impact) Sentences() []string {
 		sentences = append(sentences, givenUp)
 	}
 	if im.Partial {
-		sentences = append(sentences, "The log was flooded, so there may be more numbers and holders than are counted here.")
+		sentences = append(sentences, "The log was flooded, so there may be more numbers, and holders that were never enrolled, than are counted here.")
 	}
 	return sentences
 }

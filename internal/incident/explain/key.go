@@ -105,18 +105,19 @@ func (c Case) Keys() []*NamedKey {
 		}
 		return keys[key]
 	}
-	for i := range c.Quarantine {
-		if change := &c.Quarantine[i]; isRootCause(change) && !c.Told(change) {
-			for _, key := range change.Signers {
-				k := named(key)
-				if c.Doubt(change) != nil {
-					k.InDoubt++
-					continue
-				}
-				k.Causes++
-				if k.First == nil {
-					k.First = change
-				}
+	for change := range c.Every(func(change *findings.Change) bool { return isRootCause(change) && !c.Told(change) }) {
+		for _, key := range change.Signers {
+			if !c.Heeds(change, key) {
+				continue
+			}
+			k := named(key)
+			if c.Doubt(change) != nil {
+				k.InDoubt++
+				continue
+			}
+			k.Causes++
+			if k.First == nil {
+				k.First = c.Skipped(change.Index)
 			}
 		}
 	}
@@ -211,6 +212,9 @@ func (c Case) knownKeys(s *state.State) map[sig.PublicKey]bool {
 	known := map[sig.PublicKey]bool{}
 	for _, k := range c.Keys() {
 		known[k.Key] = true
+	}
+	for _, key := range c.UnlistedKeys {
+		known[key] = true
 	}
 	for i := range c.Quarantine {
 		for _, key := range c.Quarantine[i].Signers {

@@ -18,8 +18,8 @@ func (f *Findings) countWithFormerCustodian(s *state.State) {
 		return
 	}
 	found := map[entry.HolderID]bool{}
-	for i := range f.Quarantine {
-		for _, id := range f.Quarantine[i].Parties {
+	for c := range f.Every(func(*Change) bool { return true }) {
+		for _, id := range c.Parties {
 			h, _ := s.Holder(id)
 			isContact := func(key sig.PublicKey) bool { return s.Contact(id, key).Live }
 			if slices.ContainsFunc(custodians[1:], isContact) && rules.InCustody(s, id, h, custodians) {

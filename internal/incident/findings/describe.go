@@ -37,13 +37,12 @@ func (c *Change) place(change *entry.Change) {
 func DescribeLine(line *replay.Line) Change {
 	a := line.Action()
 	c := Describe(a.Index, a.Change, a.Signers)
-	c.ID = line.ID
-	c.Class = line.Class
-	c.Fault = line.Fault
-	c.Skipped = line.Skipped
-	c.ReliedOn = line.ReliedOn
-	c.Causes = line.Causes
+	c.takeVerdict(line)
 	return c
+}
+
+func (c *Change) takeVerdict(line *replay.Line) {
+	c.ID, c.Class, c.Fault, c.Skipped, c.ReliedOn, c.Causes = line.ID, line.Class, line.Fault, line.Skipped, line.ReliedOn, line.Causes
 }
 
 // AddReplay fills in what the replay found. Unwitnessed must be set already.
@@ -78,7 +77,7 @@ func (f *Findings) AddReplay(r *replay.Result, recovered uint64) {
 	}
 }
 
-// RootCauses returns the unauthorized, inapplicable and voided changes, those with the most
+// RootCauses returns, for printers, the listed unauthorized, inapplicable and voided changes, those with the most
 // dependents first, and the number of each one's dependents by index.
 func (f *Findings) RootCauses() ([]*Change, map[uint64]int) {
 	dependents := map[uint64]int{}

@@ -69,7 +69,7 @@
 //   - `irregulars`: Counts of the irregular changes: `found`, `kinds`, `voided`, `kept`, `undecided`, the
 //     `doubtful` among the undecided, and the transfers that stayed `undated`
 //   - `stolen_approvals`: How many changes stand although a key ruled stolen signed them
-//   - `with_former_custodian`: How many parties to listed verdicts need `custodian bind` again
+//   - `with_former_custodian`: How many parties to verdicts need `custodian bind` again
 //   - `reviewable`: How many changes stand on the registrar's word, such as enrolments and allocations, or are
 //     among those
 //   - `unlisted_review`: How many of those `review` leaves out. The file `review.jsonl` beside the findings then
@@ -107,13 +107,18 @@
 //     `overwritten`.
 //   - `overwritten`: The edits and pages that AS sets lack, since a later change took their place: `{holder, set,
 //     lacks, by}`. Past 256 for one holder, or 100,000 in all, `more_routing` is set.
-//   - `harms`: The victims of all the verdicts, listed or not: `{holder, robbed, forged, last, undone}`. It was
-//     `robbed` of numbers, or a root cause was `forged` in its name, and `last` is the last such entry. `undone`
-//     counts its changes that fall. Verdicts of an earlier recovery have an item of their own, with `earlier`.
+//   - `harms`: The holders that exist and are party to any verdict, listed or not: `{holder, robbed, forged,
+//     gained, received, last, undone}`. It was `robbed` of numbers, or a root cause was `forged` in its name. It
+//     `received` a transfer that falls, and `gained` if that may have robbed the seller. `undone` counts its
+//     changes that fall, up to the entry `last`. Verdicts of an earlier recovery have an item of their own, with
+//     `earlier`.
 //   - `owners`: The holder of each registrar's key, stolen key and signer of a root cause
 //   - `untold_from`: Set by a recovery that overtakes one which never took effect. Earlier verdicts from this
 //     entry on count as new in the report.
-//   - `earlier_classes`: After a flood, the counts by class of what the latest recovery had already set aside
+//   - `marks`: After a flood, a byte for each verdict, deflated and in base64: the number of its `forged` fault,
+//     plus 128 for `earlier`
+//   - `unlisted_keys`: The keys that unlisted verdicts have as signer or new contact: the first 10,000, and all
+//     that a holder has or had
 //   - `calendar`: `{end, after, before}` for each stretch of the log up to the index `end`: when it was logged, by
 //     the witnesses' timestamps
 //   - `trust`: The trust file that the audit went by

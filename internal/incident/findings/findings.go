@@ -38,7 +38,7 @@ type Findings struct {
 	// UnexceptedPages has, by stolen key, the entries that the ruling must also except for the set changes that it excepts to stand.
 	UnexceptedPages map[sig.PublicKey][]uint64 `json:"unexcepted_pages,omitempty"`
 
-	// Quarantine is the verdicts in order of index, but for any Unlisted.
+	// Quarantine is the verdicts in order of index, but for any Unlisted. It is for printers: see Judged.
 	Quarantine []Change `json:"quarantine"`
 	// Unwitnessed is the changes that some source holds and the head does not.
 	// Each has the index that it has in the first of its Sources.
@@ -50,7 +50,7 @@ type Findings struct {
 	// Holders names every party to the changes above.
 	Holders   map[entry.HolderID]Holder `json:"holders"`
 	Documents Documents                 `json:"documents"`
-	// Harms are the victims of all the verdicts, listed or not. Holders names them too.
+	// Harms are the holders that are party to any verdict, listed or not. Holders names them too.
 	Harms []Harm `json:"harms,omitempty"`
 	// Routing is what the new verdicts do to routes and delegations. MoreRouting is set if it was cut short.
 	Routing     []inforce.Undone `json:"routing,omitempty"`
@@ -68,8 +68,9 @@ type Findings struct {
 
 	// Owners says whose some keys are: the registrar's, the stolen ones, and those that signed a root cause.
 	Owners map[sig.PublicKey]entry.HolderID `json:"owners,omitempty"`
-	// EarlierClasses counts the verdicts of the latest recovery, if some verdicts are Unlisted.
-	EarlierClasses map[verdict.Class]int `json:"earlier_classes,omitempty"`
+	// Marks and UnlistedKeys are set if some verdicts are Unlisted. The second is sorted, and is for Heeds.
+	Marks        Marks           `json:"marks,omitempty"`
+	UnlistedKeys []sig.PublicKey `json:"unlisted_keys,omitempty"`
 	// UntoldFrom is set by a recovery that overtakes others before they took effect. Earlier
 	// verdicts from that entry on may be theirs, of which no holder has been told.
 	UntoldFrom *uint64 `json:"untold_from,omitempty"`
@@ -85,6 +86,9 @@ type Findings struct {
 	Tails []string `json:"tails,omitempty"`
 	// Inputs are the rest of what the audit was given.
 	Inputs Inputs `json:"inputs,omitzero"`
+
+	// MostListed, unless 0, takes the place of verdict.MaxListed for Quarantine.
+	MostListed int `json:"-"`
 
 	// ledger is every verdict, to be written, and lines is the same to be read. They
 	// are set only if the verdicts are many.
@@ -173,7 +177,7 @@ type Summary struct {
 	RevivedUntried bool `json:"revived_untried,omitempty"`
 	// StolenApprovals counts the changes that stand although a key ruled stolen signed them.
 	StolenApprovals int `json:"stolen_approvals"`
-	// WithFormerCustodian counts the custodial parties to listed verdicts whose contact is a former custodian.
+	// WithFormerCustodian counts the custodial parties to verdicts whose contact is a former custodian.
 	WithFormerCustodian int `json:"with_former_custodian,omitempty"`
 	// LackingKeys counts the changes to review that have LacksKeys.
 	LackingKeys uint64 `json:"lacking_keys,omitempty"`
@@ -310,6 +314,9 @@ type Change struct {
 	// Unsigned is the change without its signatures, for entry.ParseChange. It is
 	// left out of Review.
 	Unsigned []byte `json:"unsigned,omitempty"`
+
+	// unlisted says that Judged made it of a line.
+	unlisted bool
 }
 
 // A Holder is a party as the legitimate state has it. Its text is users' own.

@@ -1,6 +1,7 @@
 package findings
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"runtime"
@@ -53,7 +54,7 @@ func (f *Findings) list(ledger *replay.Ledger, recovered uint64) {
 			f.Classes[class] += count
 		}
 	}
-	limit := fairLimit(slices.Collect(maps.Values(weights)), verdict.MaxListed)
+	limit := max(1, fairLimit(slices.Collect(maps.Values(weights)), cmp.Or(f.MostListed, verdict.MaxListed)))
 	chosen := make([][]uint64, len(parts))
 	parallel.InParts(ledger.Len(), len(parts), func(n, from, to int) {
 		before := parts[n].weights
@@ -69,6 +70,9 @@ func (f *Findings) list(ledger *replay.Ledger, recovered uint64) {
 	f.Unlisted = ledger.Len() - len(listed)
 	if f.Unlisted > 0 || ledger.Len() > fewVerdicts {
 		f.ledger, f.lines = ledger, ledger
+	}
+	if f.Unlisted > 0 {
+		f.Marks = make(Marks, ledger.Len())
 	}
 	f.Quarantine = make([]Change, len(listed))
 	parallel.InParts(len(listed), len(parts), func(_, from, to int) {

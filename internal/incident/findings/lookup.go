@@ -19,7 +19,7 @@ func (f *Findings) Skipped(index uint64) *Change {
 		return c
 	}
 	if line := f.lines.LineFinder()(index); line != nil {
-		return new(DescribeLine(line))
+		return new(f.describe(line))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package findings
 
 import (
+	"maps"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -41,19 +42,19 @@ func (f *Findings) AddPeople(chain *trust.Chain, s *state.State, certified *verd
 	for key := range s.Contacts(entry.Pool) {
 		f.Owners[key] = entry.Pool
 	}
-	if certified != nil && f.Unlisted > 0 {
-		f.EarlierClasses = map[verdict.Class]int{}
-		for v := range certified.All() {
-			f.EarlierClasses[v.Class]++
-		}
+	if earlier, recovered := certified.Finder(), LatestRecoverySize(chain); recovered > 0 {
+		f.mark(func(c *Change) { c.Earlier = c.Index < recovered && c.IsAsIn(earlier) })
 	}
 	concerned := map[entry.HolderID]bool{}
-	earlier := certified.Finder()
-	recovered := LatestRecoverySize(chain)
-	for i := range f.Quarantine {
-		c := &f.Quarantine[i]
-		if c.Index < recovered {
-			c.Earlier = c.IsAsIn(earlier)
+	unlisted := unlistedKeys{state: s, kept: map[sig.PublicKey]bool{}}
+	// AddHarms has the parties to the rest.
+	for c := range f.Every(func(c *Change) bool { return !c.unlisted || c.Class != verdict.Superseded }) {
+		if c.Class.IsRootCause() {
+			f.addOwners(s, c)
+		}
+		if c.unlisted {
+			unlisted.addOf(c)
+			continue
 		}
 		for _, id := range c.Parties {
 			concerned[id] = true
@@ -61,10 +62,8 @@ func (f *Findings) AddPeople(chain *trust.Chain, s *state.State, certified *verd
 		if c.Op == entry.CodeEnrol.String() {
 			f.nameUnenrolled(c)
 		}
-		if c.Class.IsRootCause() {
-			f.addOwners(s, c)
-		}
 	}
+	f.UnlistedKeys = slices.SortedFunc(maps.Keys(unlisted.kept), compareKeys)
 	for key, holders := range s.HoldersOf(f.Ruling.Stolen) {
 		for _, id := range holders {
 			concerned[id], f.Owners[key] = true, id
@@ -74,6 +73,40 @@ func (f *Findings) AddPeople(chain *trust.Chain, s *state.State, certified *verd
 		if h, exists := s.Holder(id); exists {
 			f.Holders[id] = f.keysLeft(s, id, h)
 		}
+	}
+}
+
+// unlistedKeys gathers Findings.UnlistedKeys.
+type unlistedKeys struct {
+	state *state.State
+	// contacts has all that any holder has or had, once it is needed.
+	kept, contacts map[sig.PublicKey]bool
+}
+
+func (u *unlistedKeys) addOf(c *Change) {
+	for _, key := range c.Signers {
+		u.add(key)
+	}
+	if added := c.AddedContact(); added != nil {
+		u.add(added.Contact.Key)
+	}
+}
+
+func (u *unlistedKeys) add(key sig.PublicKey) {
+	isFull := len(u.kept) >= maxOwners
+	if isFull && u.contacts == nil {
+		u.contacts = map[sig.PublicKey]bool{}
+		for id := range u.state.Holders() {
+			for key := range u.state.Contacts(id) {
+				u.contacts[key] = true
+			}
+			for key := range u.state.Tombstones(id) {
+				u.contacts[key] = true
+			}
+		}
+	}
+	if !isFull || u.contacts[key] {
+		u.kept[key] = true
 	}
 }
 

@@ -81,7 +81,7 @@ func (f *Findings) describeAll(indexes []uint64) ([]Change, error) {
 				changes[i] = f.Quarantine[place]
 				continue
 			}
-			changes[i] = DescribeLine(line)
+			changes[i] = f.describe(line)
 			if list.indexAt(at) < line.Index {
 				at += list[at:].seek(line.Index)
 			}

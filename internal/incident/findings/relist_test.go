@@ -36,18 +36,19 @@ func TestChangesDescribedFromTheirLinesAreThoseThatWereWritten(t *testing.T) {
 	f.AddReplay(result, 0)
 	all := slices.Clone(f.Quarantine)
 	f.Quarantine, f.ledger, f.lines = nil, result.Ledger, result.Ledger
+	f.Marks = make(Marks, len(all))
 	for i := range all {
 		c := &all[i]
-		if i%7 == 3 {
+		c.Earlier = i%3 == 0
+		if i%11 < 2 {
+			c.Forged = rules.NoAuthority
+		}
+		if f.Marks.note(c, i); i%7 == 3 {
 			f.Unlisted++
 			continue
 		}
-		c.Earlier = i%3 == 0
 		if i%5 < 2 {
 			c.When.Before = time.Unix(int64(i), 0).UTC()
-		}
-		if i%11 < 2 {
-			c.Forged = rules.NoAuthority
 		}
 		f.Quarantine = append(f.Quarantine, *c)
 	}

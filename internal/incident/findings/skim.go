@@ -107,10 +107,16 @@ func Skim(dir string) (*Findings, error) {
 	if f.UnlistedReview > 0 {
 		f.reviewPath = filepath.Join(dir, workdir.ReviewFile)
 	}
-	if err := f.readLedger(dir); err != nil || f.lines != nil {
+	if err := f.readLedger(dir); err != nil {
 		return f, err
 	}
-	return f, f.Unfold()
+	if f.lines == nil {
+		return f, f.Unfold()
+	}
+	if err := f.checkMarks(); err != nil {
+		return nil, fmt.Errorf("%s is damaged, so run the audit again: %w", path, err)
+	}
+	return f, nil
 }
 
 // Read reads what the last audit or recovery in dir found.

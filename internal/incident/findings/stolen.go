@@ -3,7 +3,7 @@ package findings
 import (
 	"fmt"
 	"io"
-	"slices"
+	"iter"
 
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
@@ -15,15 +15,18 @@ import (
 
 // addForged marks the proven forgeries.
 func (f *Findings) addForged(r *replay.Result) {
-	for remark := range r.Remarks(0) {
-		if remark.Forged == rules.None {
-			continue
+	next, stop := iter.Pull(r.Remarks(0))
+	defer stop()
+	remark, more := next()
+	f.MarkForgeries(func(c *Change) rules.Fault {
+		for more && remark.Index < c.Index {
+			remark, more = next()
 		}
-		f.Forged++
-		if i, listed := slices.BinarySearchFunc(f.Quarantine, Change{Index: remark.Index}, ByIndex); listed {
-			f.Quarantine[i].Forged = remark.Forged
+		if more && remark.Index == c.Index {
+			return remark.Forged
 		}
-	}
+		return rules.None
+	})
 }
 
 func (f *Findings) writeStolen(w io.Writer) {

@@ -17,23 +17,26 @@ type Harm struct {
 	Holder entry.HolderID `json:"holder"`
 	// Earlier says that an earlier recovery has set these changes aside already.
 	Earlier bool `json:"earlier,omitempty"`
-	// Robbed says that one took its numbers, and Forged that a root cause was made in its name. Last is the last such change.
-	Robbed bool   `json:"robbed,omitempty"`
-	Forged bool   `json:"forged,omitempty"`
+	// Robbed says that one took its numbers, and Forged that a root cause was made in its name.
+	Robbed bool `json:"robbed,omitempty"`
+	Forged bool `json:"forged,omitempty"`
+	// Received says that one is a transfer to it, and Gained that such a one may have robbed its seller.
+	Received bool `json:"received,omitempty"`
+	Gained   bool `json:"gained,omitempty"`
+	// Undone counts all those to which it is a party, and Last is the last of them.
 	Last   uint64 `json:"last"`
-	// Undone counts all those to which it is a party.
-	Undone int `json:"undone"`
+	Undone int    `json:"undone"`
 }
 
 // harms gathers Harms, one verdict at a time. An intruder can forge any number of changes, ranges
-// and parties, so it keeps no ranges, and only holders that exist. It is then no larger than the state.
+// and parties, so it keeps few ranges, and only holders that exist. It is then no larger than the state.
 type harms struct {
 	state *state.State
 	// all has two for each holder: that of the new verdicts, and that of the earlier ones.
 	all   []Harm
 	place map[entry.HolderID]int
-	// received are the holders to which a transfer that falls has gone so far.
-	received map[entry.HolderID]bool
+	// received has the first few ranges that transfers which fall have sent to each holder so far.
+	received map[entry.HolderID][]number.Range
 	// moved has those holders' voided sales of numbers that have changed hands since, perhaps theirs.
 	moved map[entry.HolderID][]sale
 }
@@ -42,16 +45,17 @@ type harms struct {
 type sale struct {
 	index, until uint64
 	numbers      number.Range
+	buyer        entry.HolderID
 }
 
 // mostRead bounds the holdings that are read for one sale, and the sales kept for one seller. A flood must
 // not take long, so past that the seller is taken to have held the numbers.
 const mostRead = 64
 
-// AddHarms finds the victims in the whole ledger, since a flood can crowd any verdict out of Quarantine.
+// AddHarms finds the victims and those who gained in the whole ledger, since a flood can crowd any verdict out of Quarantine.
 // certified is the earlier quarantine, or nil, and recovered is the size of its head. read gives the log's entries.
 func (f *Findings) AddHarms(r *replay.Result, certified *verdict.Store, recovered uint64, read func(uint64) []byte) {
-	h := harms{state: r.State, place: map[entry.HolderID]int{}, received: map[entry.HolderID]bool{}, moved: map[entry.HolderID][]sale{}}
+	h := harms{state: r.State, place: map[entry.HolderID]int{}, received: map[entry.HolderID][]number.Range{}, moved: map[entry.HolderID][]sale{}}
 	earlier := certified.Finder()
 	var decoder entry.Decoder
 	var change entry.Change
@@ -66,7 +70,7 @@ func (f *Findings) AddHarms(r *replay.Result, certified *verdict.Store, recovere
 		h.add(&line.Verdict, &change, was != nil && slices.Equal(was.Skipped, line.Skipped))
 	}
 	h.addLaterSellers(r.Ledger, read)
-	f.Harms = slices.DeleteFunc(h.all, func(harm Harm) bool { return !harm.Robbed && !harm.Forged })
+	f.Harms = slices.DeleteFunc(h.all, func(harm Harm) bool { return harm.Undone == 0 })
 	for _, harm := range f.Harms {
 		holder, _ := r.State.Holder(harm.Holder)
 		f.Holders[harm.Holder] = f.keysLeft(r.State, harm.Holder, holder)
@@ -92,27 +96,42 @@ func (h *harms) of(id entry.HolderID, earlier bool) *Harm {
 
 func (h *harms) add(v *verdict.Verdict, change *entry.Change, earlier bool) {
 	transfer, isTransfer := change.Op.(*entry.Transfer)
-	isRootCause := v.Class.IsRootCause()
+	robs := false // the seller comes first among the parties
 	for _, id := range change.Parties() {
 		harm := h.of(id, earlier)
 		if harm == nil {
 			continue
 		}
-		harm.Undone++
+		harm.Undone, harm.Last = harm.Undone+1, v.Index
 		switch {
 		case !isTransfer:
-			if isRootCause && change.Op.Code() != entry.CodeEnrol {
-				harm.Forged, harm.Last = true, v.Index
-			}
+			harm.Forged = harm.Forged || v.Class.IsRootCause() && change.Op.Code() != entry.CodeEnrol
 		case id != transfer.From:
-			h.received[id] = true
+			h.receive(id, fallenPart(transfer, v))
+			harm.Received = true
+			harm.Gained = harm.Gained || robs && id != entry.Pool
 		case v.Fault == rules.NotHeld: // it had no such numbers to lose
-		case harm.Robbed || !h.received[id] || h.mayHold(transfer, v, earlier):
+		case harm.Robbed || h.received[id] == nil || h.mayHold(transfer, v, earlier):
 			// A thief that passes numbers on is not robbed, but a forged gift must not make a victim look like one.
-			harm.Robbed, harm.Last = true, v.Index
+			harm.Robbed, robs = true, true
 		case v.Class.IsUnexplained():
-			harm.Forged, harm.Last = true, v.Index
+			harm.Forged, robs = true, true
+		default:
+			robs = slices.ContainsFunc(fallenPart(transfer, v), func(r number.Range) bool { return len(r.Without(h.received[id])) > 0 })
 		}
+	}
+}
+
+func fallenPart(t *entry.Transfer, v *verdict.Verdict) []number.Range {
+	if v.Partly() {
+		return v.Skipped
+	}
+	return []number.Range{t.Range}
+}
+
+func (h *harms) receive(id entry.HolderID, numbers []number.Range) {
+	if room := mostRead - len(h.received[id]); room > 0 {
+		h.received[id] = number.Union(append(h.received[id], numbers[:min(room, len(numbers))]...)...)
 	}
 }
 
@@ -133,7 +152,7 @@ func (h *harms) mayHold(t *entry.Transfer, v *verdict.Verdict, earlier bool) boo
 	if len(h.moved[t.From]) == mostRead {
 		return true
 	}
-	h.moved[t.From] = append(h.moved[t.From], sale{v.Index, until, t.Range})
+	h.moved[t.From] = append(h.moved[t.From], sale{v.Index, until, t.Range, t.To})
 	return false
 }
 
@@ -160,8 +179,10 @@ func (h *harms) addLaterSellers(ledger *replay.Ledger, read func(uint64) []byte)
 		for _, s := range h.moved[transfer.From] {
 			both, overlap := s.numbers.Intersect(transfer.Range)
 			if s.index < index && overlap && (fell == nil || fell.Partly() && len(both.Without(fell.Skipped)) > 0) {
-				harm := h.of(transfer.From, false)
-				harm.Robbed, harm.Last = true, max(harm.Last, s.index)
+				h.of(transfer.From, false).Robbed = true
+				if buyer := h.of(s.buyer, false); buyer != nil && s.buyer != entry.Pool {
+					buyer.Gained = true
+				}
 			}
 		}
 	}

@@ -30,7 +30,7 @@ func TestAVictimThatGotAForgedGiftAndThenSoldItsNumbersIsListed(t *testing.T) {
 	result := l.Replay(t)
 	f := findingsOf(result)
 	f.AddHarms(result, nil, 0, l.Entry)
-	if len(f.Harms) != 1 || f.Harms[0].Holder != victim || !f.Harms[0].Robbed {
-		t.Errorf("want only the victim, %s, and got %+v", victim, f.Harms)
+	if len(f.Harms) != 2 || f.Harms[0].Holder != victim || !f.Harms[0].Robbed || f.Harms[1].Holder != fence || f.Harms[1].Robbed || !f.Harms[1].Gained {
+		t.Errorf("want only %s robbed, and %s to have gained, and got %+v", victim, fence, f.Harms)
 	}
 }

@@ -39,6 +39,8 @@ type Leads struct {
 	Ask      []*Question    `json:"ask"`
 	// StoppedAt, unless 0, is the entry at which there had been too many transfers to follow any more.
 	StoppedAt uint64 `json:"stopped_at,omitempty"`
+	// Unlisted counts the irregular changes that the findings leave out after a flood, so that they were not followed.
+	Unlisted int `json:"unlisted,omitempty"`
 }
 
 // A Holder is one that is linked to the intrusion.
@@ -120,7 +122,7 @@ func Follow(ctx context.Context, c explain.Case, s *state.State, log explain.Log
 	if err := m.readFrom(ctx, l.From); err != nil {
 		return nil, err
 	}
-	l.StoppedAt = m.stoppedAt
+	l.StoppedAt, l.Unlisted = m.stoppedAt, max(0, c.Irregulars.Found-len(c.Irregular))
 	sum := newSummary(c, s, known, l)
 	for _, t := range m.trace() {
 		sum.addGain(t)

@@ -6,7 +6,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
@@ -16,10 +15,25 @@ import (
 // over a root cause that no key signed and on which nothing relied, since that leads nowhere.
 func Start(c explain.Case) uint64 {
 	start := c.Head.Size
-	causes, dependents := c.RootCauses()
-	for _, cause := range causes {
-		if !c.Told(cause) && (len(cause.Signers) > 0 || dependents[cause.Index] > 0) && c.Doubt(cause) == nil {
-			start = min(start, cause.Index)
+	isNew := func(change *findings.Change) bool { return !c.Told(change) && c.Doubt(change) == nil }
+	for cause := range c.Every(func(change *findings.Change) bool { return change.Class.IsRootCause() && isNew(change) }) {
+		if len(cause.Signers) > 0 {
+			start = cause.Index
+			break
+		}
+	}
+	reliedOn := map[uint64]bool{}
+	for change := range c.Judged() {
+		for _, index := range change.Causes {
+			if index < start && !c.Told(change) {
+				reliedOn[index] = true
+			}
+		}
+	}
+	for change := range c.Judged() {
+		if change.Index >= start || reliedOn[change.Index] && isNew(change) {
+			start = min(start, change.Index)
+			break
 		}
 	}
 	for _, change := range c.Irregular {
@@ -72,7 +86,7 @@ func newSuspects(c explain.Case, s *state.State, o Options) *suspects {
 	}
 	// A thief can make its holder look like a victim, by forging a sale of something that it has.
 	for _, h := range impact.Victims {
-		if len(h.Loses) > 0 {
+		if h.Dealt() {
 			k.link(h.ID, Dealt)
 		}
 		if h.Gained() {
@@ -105,18 +119,17 @@ func (k *suspects) key(key sig.PublicKey, from uint64) *suspectKey {
 
 func (k *suspects) addKeys(c explain.Case, s *state.State) {
 	plantedOn, sought := map[sig.PublicKey]entry.HolderID{}, map[sig.PublicKey]bool{}
-	for i := range c.Quarantine {
-		change := &c.Quarantine[i]
-		if c.Told(change) || change.Class == verdict.Superseded || c.Doubt(change) != nil {
-			continue
-		}
-		if change.Class.IsUnexplained() || change.Forged != rules.None {
-			for _, signer := range change.Signers {
+	isNew := func(change *findings.Change) bool {
+		return !c.Told(change) && change.Class != verdict.Superseded && c.Doubt(change) == nil
+	}
+	for change := range c.Every(isNew) {
+		for _, signer := range change.Signers {
+			if change.IsForgery() && c.Heeds(change, signer) {
 				key := k.key(signer, change.Index)
 				key.forgeries, sought[signer] = append(key.forgeries, change.Index), true
 			}
 		}
-		if added := addedContact(change); added != nil {
+		if added := change.AddedContact(); added != nil && c.Heeds(change, added.Contact.Key) {
 			plantedOn[added.Contact.Key], sought[added.Contact.Key] = added.Holder, true
 		}
 	}
@@ -141,18 +154,6 @@ func (k *suspects) addKeys(c explain.Case, s *state.State) {
 			}
 		}
 	}
-}
-
-func addedContact(change *findings.Change) *entry.AddContact {
-	if !entry.CodeOf(change.Unsigned).AddsContact() {
-		return nil
-	}
-	parsed, err := entry.ParseChange(change.Unsigned)
-	if err != nil {
-		return nil
-	}
-	added, _ := parsed.Op.(*entry.AddContact)
-	return added
 }
 
 // doubts reports whether a key's signature at an index may be a thief's, as far as its owner has not said otherwise.

@@ -20,15 +20,17 @@ type Innocence struct {
 	Forgers map[sig.PublicKey]bool
 }
 
-// Forgers returns the keys that signed the proven forgeries that the findings list. A forgery
+// Forgers returns the keys that signed the proven forgeries. A forgery
 // that a ruling names is only voided, so its class does not tell.
 func Forgers(f *findings.Findings) map[sig.PublicKey]bool {
 	forgers := map[sig.PublicKey]bool{}
 	proves := proofOfForgery(f)
-	for i := range f.Quarantine {
-		c := &f.Quarantine[i]
-		if c.Class.IsUnexplained() && proves(c.Index, c.Fault) || c.Forged != rules.None && proves(c.Index, c.Forged) {
-			for _, key := range c.Signers {
+	isProven := func(c *findings.Change) bool {
+		return c.Class.IsUnexplained() && proves(c.Index, c.Fault) || c.Forged != rules.None && proves(c.Index, c.Forged)
+	}
+	for c := range f.Every(isProven) {
+		for _, key := range c.Signers {
+			if f.Heeds(c, key) {
 				forgers[key] = true
 			}
 		}

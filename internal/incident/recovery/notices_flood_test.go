@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/notices"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/notice"
@@ -83,7 +84,9 @@ func TestNoticesDoNotRepeatAnEarlierRecoverysFlood(t *testing.T) {
 	dir := s.options.Dir
 	s.options = s.attempt("second", s.options.Sources.Locations...)
 	s.options.Dir = dir
-	s.recover()
+	if impact := explain.NewCase(s.recover().Findings).Impact(); impact.Proven != 1 || impact.Judged+impact.Dependent != 0 {
+		t.Errorf("only the theft is new: %s", impact.Sentences())
+	}
 	parts := s.notices()[s.Probe.Holder]
 	if len(parts) != 1 || len(parts[0].Undone) != 1 || !tellsOf(parts[0], theft) {
 		t.Errorf("%d notices, and the first tells of %d changes: want only the new theft", len(parts), len(parts[0].Undone))

@@ -110,16 +110,14 @@ func (l *revivals) add(index uint64, untried bool, describe func() findings.Chan
 // ruling leaves, where these are valid. Unmarked, they would pass for honest, and be offered for signing again.
 func markProven(f *findings.Findings, unruled *replay.Ledger) {
 	verdicts := unruled.Finder()
-	for i := range f.Quarantine {
-		c := &f.Quarantine[i]
-		if c.Class != verdict.Voided || c.Forged != rules.None {
-			continue
+	f.MarkForgeries(func(c *findings.Change) rules.Fault {
+		if c.Class == verdict.Voided {
+			if v := verdicts.Find(c.Index); v != nil && v.Class.IsUnexplained() {
+				return v.Fault
+			}
 		}
-		if v := verdicts.Find(c.Index); v != nil && v.Class.IsUnexplained() {
-			c.Forged = v.Fault
-			f.Forged++
-		}
-	}
+		return rules.None
+	})
 }
 
 // takesMoreEffect reports whether a change is applied anywhere that it was skipped. now may be nil.

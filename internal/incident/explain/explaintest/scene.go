@@ -34,6 +34,8 @@ type Scene struct {
 	Chain  *trust.Chain
 	Pool   Actor
 	Ruling rules.Ruling
+	// MostListed is as in the findings.
+	MostListed int
 
 	entries [][]byte
 }
@@ -109,9 +111,10 @@ func (s *Scene) Audit() (explain.Case, *state.State, explain.Log) {
 	input := replay.Log{Size: s.Next(), Epochs: s.Chain.Effects(), NewReader: log.NewReader, Machine: replay.Machine{Scratch: s.TempDir()}}
 	result, err := replay.Replay(s.Context(), input, replay.Options{Pending: s.Ruling})
 	incidenttest.Check(s, err)
-	f := &findings.Findings{Ruling: s.Ruling, Trust: string(s.Chain.Marshal())}
-	f.Head.Size, f.Classes = s.Next(), map[verdict.Class]int{}
+	f := &findings.Findings{Ruling: s.Ruling, Trust: string(s.Chain.Marshal()), MostListed: s.MostListed}
+	f.Version, f.Head.Size, f.Classes = findings.Version, s.Next(), map[verdict.Class]int{}
 	f.AddReplay(result, 0)
 	f.AddPeople(s.Chain, result.State, nil)
+	f.AddHarms(result, nil, 0, func(index uint64) []byte { return s.entries[index] })
 	return explain.NewCase(f), result.State, log
 }
