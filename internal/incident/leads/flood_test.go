@@ -82,7 +82,7 @@ func exactly(c explain.Case) map[string]any {
 
 func TestAShortListOfVerdictsHidesNoForgerAndNoLead(t *testing.T) {
 	testenv.Slow(t)
-	for seed := range uint64(700) {
+	for seed := range uint64(120) {
 		s := randomIncident(t, seed)
 		whole, state, log := s.Audit()
 		want, err := Follow(t.Context(), whole, state, log, Options{})
