@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/names"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
@@ -17,18 +19,21 @@ var (
 
 // Holder returns the one holder with this handle or id, and its contacts.
 // The name may begin with "holder:", as a numeric handle must in a lookup.
+// Sixteen hexadecimal digits are refused: identities are abbreviated so, and anybody may take those as a handle.
 func (c *Client) Holder(ctx context.Context, name string) (*state.Holder, error) {
 	q, err := state.ParseTyped("holder:" + state.HolderName(name))
 	if err != nil {
 		return nil, err
 	}
 	answer, err := c.LookupAll(ctx, q)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case len(answer.Ambiguous) > 0:
-		return nil, fmt.Errorf("several holders have the handle %q; name one by its id: %v", name, answer.Ambiguous)
-	case answer.Holder == nil:
+	}
+	d := names.Directory{Handles: func(string) []entry.HolderID { return names.Answered(answer.Answer) }}
+	if _, err := d.One("holder:"+cmp.Or(q.Handle, q.Holder.String()), names.Holder); err != nil && !errors.Is(err, names.ErrNone) {
+		return nil, err
+	}
+	if answer.Holder == nil {
 		return nil, fmt.Errorf("%w %q at checkpoint %s", errNoHolder, name, answer.Head.Number)
 	}
 	return answer.Holder, nil

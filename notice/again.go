@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // A Repeat is what it takes to make an undone change again. Whether that can stand, or is still wanted, is not judged.
@@ -57,8 +58,8 @@ type SetRepeat struct {
 	Members []string
 }
 
-// Again returns what would repeat the undone change at an index. It refuses one that no key of the
-// holder signed, or that the trustees voided by name, so that no notice asks a victim to sign its own robbery.
+// Again returns what would repeat the undone change at an index. So that no notice asks a victim to sign its own robbery, it refuses
+// one that no key of the holder signed, a transfer that its present keys did not authorize, and what the trustees ruled against.
 func (n *Notice) Again(index uint64) (*Repeat, error) {
 	at := slices.IndexFunc(n.Undone, func(u Undone) bool { return u.Index == index })
 	if at < 0 {
@@ -78,13 +79,19 @@ func (n *Notice) Again(index uint64) (*Repeat, error) {
 }
 
 func (n *Notice) repeat(u *Undone) (_ *Repeat, whyNot string) {
+	transfer, isTransfer := u.Change.Op.(*entry.Transfer)
 	switch {
 	case !u.Own:
 		return nil, "was signed by no key that is now this holder's"
 	case !mayRedraft(u.Verdict):
 		return nil, "was not valid"
-	case n.voided[u.Index]:
+	case n.rulings.Voids(u.Change.ID()):
 		return nil, "was voided by the trustees, by name"
+	case isTransfer && !n.keys.Suffice(transfer, u.Signers):
+		return nil, "lacks signatures or roles that this holder now asks for"
+	case u.Verdict.Class == verdict.Voided && (!isTransfer || transfer.To != n.Holder && transfer.To != entry.Pool):
+		// The holder's own signer stands, so the ruling is against the change, or against whoever gained by it.
+		return nil, "was undone by the trustees' ruling"
 	}
 	if edit, isSet := SetEditOf(n.recovery, u.Change, u.Verdict); isSet {
 		members, complete := edit.Members(n.pages)
@@ -122,21 +129,11 @@ func givesValues(op *entry.RecordOp) bool {
 
 // markRepeatable sets Again in each undone change.
 func (n *Notice) markRepeatable(recovery *certificate.Verified) {
-	n.recovery, n.voided = recovery, voidedByName(recovery.Chain)
+	n.recovery, n.rulings = recovery, rules.NewRulings(recovery.Chain.Effects())
 	for i := range n.Undone {
 		r, _ := n.repeat(&n.Undone[i])
 		n.Undone[i].Again = r != nil
 	}
-}
-
-func voidedByName(chain *trust.Chain) map[uint64]bool {
-	voided := map[uint64]bool{}
-	for _, record := range chain.Records(1) {
-		for _, void := range record.Ruling.Void {
-			voided[void.Index] = true
-		}
-	}
-	return voided
 }
 
 // A transfer is dated by the clock in its stamp. A draft has its original's index there, and so has the original's date.

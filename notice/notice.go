@@ -109,7 +109,7 @@ type Notice struct {
 	Exists bool   `json:"exists"`
 	Handle string `json:"handle,omitempty"`
 	// LostKeys are the contacts that this recovery, or one that it overtook, removed as stolen.
-	// Keyless says that too few are left to manage the holder, or that it never had enough.
+	// Keyless says that too few are left for the holder to add a key, or that it never had enough.
 	LostKeys []sig.PublicKey `json:"lost_keys"`
 	Keyless  bool            `json:"keyless"`
 	Undone   []Undone        `json:"undone"`
@@ -134,9 +134,10 @@ type Notice struct {
 	epochs []rules.Epoch
 	pages  inforce.Pages
 	drafts []Draft
-	// recovery is the one that it tells of, and voided has the entries that any ruling voids by name.
+	// recovery is the one that it tells of, and keys are the holder's after it.
 	recovery *certificate.Verified
-	voided   map[uint64]bool
+	rulings  *rules.Rulings
+	keys     rules.Signatories
 }
 
 // ToSign returns the drafts that the notice offers, in the order in which to save them.
@@ -186,9 +187,11 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the holder's keys are not proven: %w", err)
 	}
+	keys := roster.Signatories(f.Holder)
 	n := &Notice{
 		Registry: v.Chain.Name(), Epoch: v.Record.Epoch, Holder: f.Holder, Exists: roster.Exists, Handle: roster.Holder.Handle(),
-		LostKeys: lostKeys(Untold(v.Chain, v.Record.Epoch), roster), Keyless: isKeyless(roster), Undone: []Undone{}, NotProven: f.caveats(v),
+		LostKeys: lostKeys(Untold(v.Chain, v.Record.Epoch), roster), Keyless: roster.Exists && keys.Lacking() > 0,
+		keys: keys, Undone: []Undone{}, NotProven: f.caveats(v),
 	}
 	checked, failures := make([]history.Item, len(f.Entries)), make([]error, len(f.Entries))
 	parallel.InParts(len(f.Entries), runtime.GOMAXPROCS(0), func(_, from, to int) {
@@ -286,16 +289,6 @@ func lostKeys(recoveries []*trust.Record, roster *state.Roster) []sig.PublicKey 
 		}
 	}
 	return lost
-}
-
-func isKeyless(roster *state.Roster) bool {
-	managers := 0
-	for _, c := range roster.Live {
-		if c.Roles&entry.RoleManage != 0 {
-			managers++
-		}
-	}
-	return roster.Exists && managers < roster.Holder.Need(entry.RoleManage)
 }
 
 func (f *File) caveats(v *certificate.Verified) []string {

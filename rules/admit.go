@@ -270,9 +270,15 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 	if replaced := m.d.Ordered(subject(subjectReplaced, id)); !restrains && !m.order && !replaced.Less(m.a.Stamp) {
 		return refuse(RefusedConflict, "entry %d replaced the holder's contacts after this change was drafted: look again and sign afresh", replaced.Seen)
 	}
-	// If a thief gave the range, a recovery would take this for an addition to an unlimited editor's roles.
-	if m.a.Op.Code() == entry.CodePutContact && !m.order && !was.Range.IsZero() && next.Roles&entry.RoleEdit == 0 {
-		return refuse(LimitedKey.String(), "contact %s may edit %s, and this would end that without saying so: use `cadastre contact add --replace`", next.key, was.Range)
+	// A put-contact adds to the roles of an unlimited editor, and replaces those of one with a range. If a
+	// thief gave the range or lifted it, a recovery would read one without the edit role in the other way.
+	if put, ok := m.a.Op.(*entry.AddContact); ok && put.IsPut() && !m.order && put.Contact.Roles&entry.RoleEdit == 0 {
+		if !was.Range.IsZero() {
+			return refuse(LimitedKey.String(), "contact %s may edit %s, and this would end that without saying so: use `cadastre contact add --replace`", next.key, was.Range)
+		}
+		if was.Roles&entry.RoleEdit != 0 {
+			return refuse(LimitedKey.String(), "contact %s has the edit role, which a recovery could take if this does not name it: name it too, or use `cadastre contact grant`", next.key)
+		}
 	}
 	if next.Live && !was.Live && !m.order && hasNoRoom(m.d, id, next.key) {
 		return refuse(RefusedLimit, "a holder has at most %d contacts", MaxContacts)

@@ -60,3 +60,8 @@ func (h *Holder) Authorizes(op entry.Op, keys []sig.PublicKey) bool {
 	}
 	return rules.Party{Transfer: h.TransferThreshold, Manage: h.ManageThreshold, Contact: listed}.Authorizes(op, keys)
 }
+
+// Signatories returns the roster's holder, which has this identity, with its live contacts.
+func (r *Roster) Signatories(id entry.HolderID) rules.Signatories {
+	return rules.Signatories{ID: id, Holder: r.Holder, Contacts: r.Live}
+}

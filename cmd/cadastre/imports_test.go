@@ -15,7 +15,7 @@ const module = "meridian.example/cadastre/"
 // may import its own layer and those below. Each name includes the folders in it.
 var layers = []struct{ name, packages string }{
 	{"plumbing", "internal/base internal/crypto/merkle internal/crypto/multihash"},
-	{"formats", "entry number rules sig state trie verdict internal/base/codec internal/registry/fields internal/registry/headline internal/registry/routes internal/registry/rpsl internal/base/spans"},
+	{"formats", "entry number rules sig state trie verdict internal/base/codec internal/registry/fields internal/registry/headline internal/registry/names internal/registry/routes internal/registry/rpsl internal/base/spans"},
 	{"verifiers", "api bases certificate checkpoint history notice receipt trust internal/registry/approval internal/crypto/batch internal/incident/dispute internal/crypto/keyfile internal/registry/keyring internal/node/operators internal/node/recipient internal/registry/signers"},
 	{"client", "client internal/registry/routes/draft"},
 	{"storage", "internal/store/archive internal/store/backup internal/store/basestore internal/store/statefile internal/store/statesync"},

@@ -2,8 +2,8 @@ package incident
 
 import (
 	"errors"
+	"fmt"
 	"io"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -11,6 +11,8 @@ import (
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/registry/names"
+	"meridian.example/cadastre/state"
 )
 
 type explainFlags struct {
@@ -48,7 +50,8 @@ func explainCommand() *cobra.Command {
   a holder     by handle or identity: what stands, what was undone, why, and what can be signed again
   a key        key:DIGITS, key:HANDLE or key:registrar: every change that it signed, dated by the witnesses
 
-A bare number is an index, so write AS64496, or holder:21461 for a numeric handle.
+A name that can mean several things gets an answer for each, and is refused with --rule or --holder.
+To mean one, write entry:INDEX, change:DIGITS, holder:IDENTITY or AS64496.
 "key:" by itself lists the keys that signed root causes, and the registrar's.
 "holder:" by itself lists the holders that are touched, and what each gets back or gives up.
 "leads:" takes --from, to follow transfers from another entry on, and --holder, to follow that holder too.
@@ -127,9 +130,9 @@ func (f *explainFlags) run(cmd *cobra.Command, question string) error {
 		}
 	}
 	if f.rule != "" {
-		index, err := strconv.ParseUint(question, 10, 64)
-		if err != nil || explain.Rule(f.rule) != explain.Void {
-			return errors.New("--rule is for key:KEY, or with void for an entry's index")
+		index, err := f.entryToVoid(c, question)
+		if err != nil {
+			return err
 		}
 		return f.voidEntry(cmd, c, index)
 	}
@@ -153,4 +156,16 @@ func (f *explainFlags) run(cmd *cobra.Command, question string) error {
 		return answer.WriteJSON(cmd.OutOrStdout())
 	}
 	return output.Print(cmd, answer, func(w io.Writer) { f.printer(c, w).Answer(answer) })
+}
+
+// entryToVoid takes a bare number for an index only if it begins no listed change's ID.
+func (f *explainFlags) entryToVoid(c explain.Case, question string) (uint64, error) {
+	named, err := c.Names(state.Empty()).One(question, names.Entry|names.Change)
+	switch {
+	case explain.Rule(f.rule) != explain.Void || err == nil && named.Kind != names.Entry:
+		return 0, errors.New("--rule is for key:KEY, or with void for an entry's index, which explain shows without --rule")
+	case errors.Is(err, names.ErrNone):
+		return 0, fmt.Errorf("--rule is for key:KEY, or with void for an entry's index, and the audited log's %d entries have none called %.80q", c.Head.Size, question)
+	}
+	return named.Index, err
 }

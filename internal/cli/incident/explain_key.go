@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/registry/names"
 	"meridian.example/cadastre/state"
 )
 
@@ -115,12 +116,14 @@ func (f *explainFlags) selection(c explain.Case, s *state.State, name string) (s
 }
 
 func (f *explainFlags) namedHolders(c explain.Case, s *state.State) (holders []entry.HolderID, err error) {
-	for _, holder := range f.holders {
-		ids := c.Named(s, holder)
-		if len(ids) == 0 {
-			return nil, fmt.Errorf("--holder: no holder has the handle or identity %.80q", holder)
+	for _, name := range f.holders {
+		named, err := c.Names(s).One(name, names.Holder)
+		if errors.Is(err, names.ErrNone) {
+			return nil, fmt.Errorf("--holder: no holder has the handle or identity %.80q", name)
+		} else if err != nil {
+			return nil, fmt.Errorf("--holder: %w", err)
 		}
-		holders = append(holders, ids...)
+		holders = append(holders, named.Holder)
 	}
 	return holders, nil
 }

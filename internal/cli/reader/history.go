@@ -54,6 +54,9 @@ That none was left out is not proven. The dates are asked of the witnesses.`,
 			if err := answers.CheckIsHolder(cmd.Context(), c, subject); err != nil {
 				return err
 			}
+			if err := tellOtherReadings(cmd, c, strings.Join(args, " "), "", subject.Range); err != nil {
+				return err
+			}
 			if save == "" {
 				return listHistory(cmd, c, subject, before, limit)
 			}

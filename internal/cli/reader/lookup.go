@@ -94,6 +94,9 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := tellOtherReadings(cmd, c, text, query.Handle, query.Range); err != nil {
+			return err
+		}
 		lookup := c.Lookup
 		if all && save == "" {
 			lookup = c.LookupAll
@@ -188,4 +191,12 @@ func newLookupResult(a *client.Answer, extent number.Range) lookupResult {
 		result.Last = new(extent.Family.Format(extent.Last))
 	}
 	return result
+}
+
+func tellOtherReadings(cmd *cobra.Command, c *client.Client, text, handle string, numbers number.Range) error {
+	others, err := answers.OtherReadings(cmd.Context(), c, text, handle, numbers)
+	for _, other := range others {
+		fmt.Fprintln(cmd.ErrOrStderr(), "NOTE:", answers.AlsoMeans(text, numbers, other))
+	}
+	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/names"
 	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -27,18 +28,9 @@ type MemberKey struct {
 	Key    sig.PublicKey
 }
 
-// Check says why no order could give the key, in the state that a ruling leads to.
-func (k MemberKey) Check(s *state.State, ruling rules.Ruling) error {
-	_, _, err := k.holderIn(s, ruling)
-	return err
-}
-
-// IsFor reports whether the key is for a holder. Check refuses a handle that several have.
+// IsFor reports whether the key is for a holder. CheckMemberKeys refuses a name that fits several.
 func (k MemberKey) IsFor(id entry.HolderID, handle string) bool {
-	if named, err := entry.ParseHash(k.Holder); err == nil {
-		return named == id
-	}
-	return rules.FoldHandle(k.Holder) == rules.FoldHandle(handle)
+	return names.Fits(k.Holder, id, handle)
 }
 
 func (k MemberKey) holderIn(s *state.State, ruling rules.Ruling) (id entry.HolderID, holder rules.Holder, _ error) {
@@ -48,20 +40,56 @@ func (k MemberKey) holderIn(s *state.State, ruling rules.Ruling) (id entry.Holde
 	return findHolder(s, k.Holder)
 }
 
-// DraftOrder returns the order that replaces those holders' keys. recovered is the record's state.
-func DraftOrder(record *trust.Record, recovered *state.State, keys []MemberKey) (order client.Bundle, _ error) {
-	ops := map[entry.HolderID]*entry.BindKeys{}
+// A rekeying is all the new keys of one holder.
+type rekeying struct {
+	rules.Signatories
+	name string
+	keys []sig.PublicKey
+}
+
+// rekeyings groups keys by holder, in the order given. An order replaces all of a holder's contacts, so it refuses keys that could do nothing by themselves.
+func rekeyings(keys []MemberKey, s *state.State, ruling rules.Ruling) (all []*rekeying, _ error) {
+	byHolder := map[entry.HolderID]*rekeying{}
 	for _, k := range keys {
-		id, holder, err := k.holderIn(recovered, record.Ruling)
+		id, holder, err := k.holderIn(s, ruling)
 		if err != nil {
 			return nil, err
 		}
-		if ops[id] == nil {
-			ops[id] = &entry.BindKeys{Bindings: []entry.Binding{{Holder: id}}}
-			change := &entry.Change{Context: record.Context(), Stamp: orderStamp(record), Op: ops[id]}
-			order = append(order, &client.Change{Change: change, Handles: []string{holder.Handle()}})
+		if byHolder[id] == nil {
+			byHolder[id] = &rekeying{Signatories: rules.Signatories{ID: id, Holder: holder, Contacts: map[sig.PublicKey]rules.Contact{}}, name: k.Holder}
+			all = append(all, byHolder[id])
 		}
-		ops[id].Bindings = append(ops[id].Bindings, entry.Binding{Holder: id, Key: k.Key})
+		r := byHolder[id]
+		r.keys, r.Contacts[k.Key] = append(r.keys, k.Key), rules.Contact{Live: true, Roles: entry.AllRoles}
+	}
+	for _, r := range all {
+		if lacking := r.Lacking(); lacking > 0 {
+			return nil, fmt.Errorf("%.80q needs %d keys to sign, and the order would leave it only the %d given here: "+
+				"give %d more for it, among which may be its keys that were not stolen", r.name, len(r.Contacts)+lacking, len(r.Contacts), lacking)
+		}
+	}
+	return all, nil
+}
+
+// CheckMemberKeys says why no order could give the keys, in the state that a ruling leads to.
+func CheckMemberKeys(keys []MemberKey, s *state.State, ruling rules.Ruling) error {
+	_, err := rekeyings(keys, s, ruling)
+	return err
+}
+
+// DraftOrder returns the order that replaces those holders' keys. recovered is the record's state.
+func DraftOrder(record *trust.Record, recovered *state.State, keys []MemberKey) (order client.Bundle, _ error) {
+	all, err := rekeyings(keys, recovered, record.Ruling)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range all {
+		op := &entry.BindKeys{Bindings: []entry.Binding{{Holder: r.ID}}}
+		for _, key := range r.keys {
+			op.Bindings = append(op.Bindings, entry.Binding{Holder: r.ID, Key: key})
+		}
+		change := &entry.Change{Context: record.Context(), Stamp: orderStamp(record), Op: op}
+		order = append(order, &client.Change{Change: change, Handles: []string{r.Holder.Handle()}})
 	}
 	return order, order.Check()
 }
@@ -101,16 +129,12 @@ func Bindings(order ...*client.Change) (bindings []entry.Binding) {
 }
 
 func findHolder(s *state.State, name string) (id entry.HolderID, holder rules.Holder, err error) {
-	ids := s.HoldersByHandle(name)
-	if id, err := entry.ParseHash(name); err == nil {
-		ids = []entry.HolderID{id}
-	}
-	if len(ids) > 1 {
-		return id, holder, fmt.Errorf("%d holders have the handle %q: give the identity, which `cadastre explain` shows", len(ids), name)
+	named, err := names.In(s, nil).One(name, names.Holder)
+	if err != nil && !errors.Is(err, names.ErrNone) {
+		return id, holder, err
 	}
 	exists := false
-	if len(ids) == 1 && ids[0] != entry.Pool {
-		id = ids[0]
+	if id = named.Holder; err == nil && id != entry.Pool {
 		holder, exists = s.Holder(id)
 	}
 	switch {
@@ -209,9 +233,9 @@ func describeOrder(s trust.Statement) (string, error) {
 			return "", fmt.Errorf("it does not prove who holder %s is", binding.Holder.Short())
 		}
 		if !binding.Replaces() {
-			fmt.Fprintf(&text, "  %q gets the key %s, with every role\n", answer.Holder.Handle, binding.Key)
+			fmt.Fprintf(&text, "  %q gets the key %s, with every role (holder %s)\n", answer.Holder.Handle, binding.Key, binding.Holder.Short())
 		} else if len(answer.Holder.Contacts) > 0 { // the proof is of the first alone
-			fmt.Fprintf(&text, "  %q LOSES ALL the keys that it still has\n", answer.Holder.Handle)
+			fmt.Fprintf(&text, "  %q LOSES ALL the keys that it still has (holder %s)\n", answer.Holder.Handle, binding.Holder.Short())
 		}
 	}
 	fmt.Fprintf(&text, "The digest below covers the order too, and must be the one that the drafter's `cadastre recover` printed.\n")

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,7 +10,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,14 +19,12 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/registry/names"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
-
-// shortestID is the fewest digits that are taken for the start of a change's ID.
-const shortestID = 8
 
 // Answer holds whichever kind of answer a question called for.
 type Answer struct {
@@ -35,6 +33,8 @@ type Answer struct {
 	More    bool       `json:"more,omitempty"`
 	Title   *Title     `json:"resource,omitempty"`
 	Holders []*Account `json:"holders,omitempty"`
+	// Readings is set if the question can mean several things. Each begins with a spelling that means it alone.
+	Readings []string `json:"readings,omitempty"`
 }
 
 // WriteJSON writes the answer as one object, with no more of a chain of title in memory than one link.
@@ -77,63 +77,115 @@ func Open(dir string) (Case, error) {
 	return NewCase(f), err
 }
 
-// Ask answers a question: an entry's index, a change's ID, a resource or a
-// holder, after "holder:" if its handle is a number. dir is the case's, and
-// sources are further copies of the log.
+// Names is the directory of all that the case can explain. s is the legitimate state, which may lack the records.
+// Only the changes among the findings are known by their IDs, and Review must be unfolded for those.
+func (c Case) Names(s *state.State) names.Directory {
+	handles := make(map[entry.HolderID]string, len(c.Holders))
+	for id, h := range c.Holders {
+		handles[id] = h.Handle
+	}
+	d := names.In(s, handles)
+	d.HasEntry = func(index uint64) bool {
+		_, err := c.Entry(index)
+		return err == nil
+	}
+	d.HasChange = func(digits string) bool {
+		stories, _ := c.WithID(digits)
+		return len(stories) > 0
+	}
+	return d
+}
+
+// Ask answers each reading of a question: an entry's index, a change's ID, a holder and a resource.
+// dir is the case's, and sources are further copies of the log.
 func (c Case) Ask(ctx context.Context, dir string, sources []string, question string) (*Answer, error) {
-	if index, err := strconv.ParseUint(question, 10, 64); err == nil && len(question) < 16 {
-		story, err := c.Entry(index)
-		if err != nil {
-			return nil, fmt.Errorf("%w; if that is a handle, write holder:%s", err, question)
-		}
-		if story.Change == nil && !story.Lost {
-			if err := c.describeStanding(ctx, dir, sources, story); err != nil {
-				story.Unread = err.Error()
+	whole := sync.OnceValues(func() (*state.State, error) { return c.State(dir) })
+	s, errState := c.outlineOr(dir, whole)
+	if errState != nil { // An entry or a change needs no state.
+		s = state.Empty()
+	}
+	if err := c.UnfoldReview(); err != nil {
+		return nil, err
+	}
+	readings := c.Names(s).Readings(question, names.Any)
+	// Any index is also an AS number, whose chain of title takes a pass over the log. That reading is only named.
+	_, notBare := strconv.ParseUint(question, 10, 64)
+	answer := new(Answer)
+	for _, r := range readings {
+		var err error
+		switch {
+		case r.Kind == names.Entry:
+			err = c.addEntry(ctx, dir, sources, r.Index, answer)
+		case r.Kind == names.Change:
+			var stories []*Story
+			stories, answer.More = c.WithID(r.Digits)
+			answer.Changes = append(answer.Changes, stories...)
+		case errState != nil:
+		case r.Kind == names.Holder:
+			var account *Account
+			account, err = c.holder(s, whole, r.Holder)
+			answer.Holders = append(answer.Holders, account)
+		case notBare != nil && answer.Title == nil:
+			var log Log
+			if log, err = c.OpenLog(ctx, dir, sources); err == nil {
+				answer.Title, err = c.Title(ctx, s, log, r.Range)
 			}
 		}
-		return &Answer{Changes: []*Story{story}}, nil
-	}
-	answer := new(Answer)
-	if !strings.HasPrefix(question, "holder:") && len(question) >= shortestID {
-		if err := c.UnfoldReview(); err != nil {
-			return nil, err
-		}
-		answer.Changes, answer.More = c.WithID(question)
-	}
-	// Only an enrolment's ID can name a holder too, and the state can take long to load.
-	if len(answer.Changes) > 0 && !slices.ContainsFunc(answer.Changes, func(s *Story) bool { return s.Change.Op == entry.CodeEnrol.String() }) {
-		return answer, nil
-	}
-	whole := sync.OnceValues(func() (*state.State, error) { return c.State(dir) })
-	s, err := c.outlineOr(dir, whole)
-	if err != nil {
-		return nil, err
-	}
-	// A holder's identity is the ID of its enrolment, so a question can be both.
-	for _, id := range c.Named(s, question) {
-		if err := c.UnfoldReview(); err != nil {
-			return nil, err
-		}
-		account, err := c.holder(s, whole, id)
 		if err != nil {
 			return nil, err
 		}
-		answer.Holders = append(answer.Holders, account)
 	}
-	// An intruder can give a holder a handle that reads as a resource, which must not hide the resource.
-	r, err := number.ParseQuery(question)
-	if err != nil && (answer.Changes != nil || answer.Holders != nil) {
-		return answer, nil
+	if answer.Changes == nil && answer.Holders == nil && answer.Title == nil {
+		return nil, cmp.Or(errState, c.unnamed(question))
 	}
+	answer.Readings = worthNaming(readings, s)
+	return answer, nil
+}
+
+func (c Case) addEntry(ctx context.Context, dir string, sources []string, index uint64, answer *Answer) error {
+	story, err := c.Entry(index)
 	if err != nil {
-		return nil, fmt.Errorf("%.80q is no resource, holder, or change that was skipped or is under review: name a change that stands by its entry's index", question)
+		return err
 	}
-	log, err := c.OpenLog(ctx, dir, sources)
-	if err != nil {
-		return nil, err
+	if story.Change == nil && !story.Lost {
+		if err := c.describeStanding(ctx, dir, sources, story); err != nil {
+			story.Unread = err.Error()
+		}
 	}
-	answer.Title, err = c.Title(ctx, s, log, r)
-	return answer, err
+	answer.Changes = append(answer.Changes, story)
+	return nil
+}
+
+// unnamed says why a question has no answer.
+func (c Case) unnamed(question string) error {
+	if index, err := strconv.ParseUint(strings.TrimPrefix(question, names.EntryPrefix), 10, 64); err == nil {
+		if _, err := c.Entry(index); err != nil {
+			return fmt.Errorf("%w; no holder or listed change has that name either, and an AS number begins with AS", err)
+		}
+	}
+	return fmt.Errorf("%.80q is no resource, holder, or change that was skipped or is under review: name a change that stands by its entry's index", question)
+}
+
+// worthNaming words the readings, if they are of several things. An enrolment and its holder are one,
+// and an AS number that nobody holds is none.
+func worthNaming(readings []names.Reading, s *state.State) (words []string) {
+	if len(readings) == 2 && readings[0].Kind == names.Change && readings[1].Kind == names.Holder && !readings[1].ByHandle {
+		return nil
+	}
+	for _, r := range readings {
+		if r.Kind != names.Numbers || r.Range.Family != number.ASN || isHeld(s, r.Range) {
+			words = append(words, r.String())
+		}
+	}
+	if len(words) < 2 {
+		return nil
+	}
+	return words
+}
+
+func isHeld(s *state.State, r number.Range) bool {
+	a, err := s.Lookup(state.Query{Kind: state.QueryNumbers, Range: r, Limit: 1})
+	return err == nil && a.Holder != nil && a.Holder.ID != entry.Pool
 }
 
 // Outline is State for those who need no record. It is far quicker after an audit.

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -37,14 +38,7 @@ func (c Case) Name(id entry.HolderID) string { return nameOf(id, c.Holders[id].H
 
 // Says is what a change does, in words, with handles for its parties.
 func (c Case) Says(change *findings.Change) string {
-	return withNames(cmp.Or(change.Says, "an entry that is not a change"), change.Parties, c.Name)
-}
-
-func withNames(says string, parties []entry.HolderID, name func(entry.HolderID) string) string {
-	for _, id := range parties {
-		says = strings.Replace(says, " "+id.Short(), " "+name(id), 1)
-	}
-	return says
+	return headline.Renamed(cmp.Or(change.Says, "an entry that is not a change"), change.Parties, c.Name)
 }
 
 // When is the period in which a change of the head was logged.

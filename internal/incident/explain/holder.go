@@ -2,7 +2,6 @@ package explain
 
 import (
 	"slices"
-	"strings"
 	"sync"
 
 	"meridian.example/cadastre/entry"
@@ -48,28 +47,6 @@ const (
 	// NoRemedy: it was forged or voided, is already in effect, or relied on keys or a holder that are gone.
 	NoRemedy Remedy = "none"
 )
-
-// Named returns the holders that text names, by ID, its first digits, or handle.
-func (c Case) Named(s *state.State, text string) []entry.HolderID {
-	text = strings.TrimPrefix(text, "holder:")
-	if rules.NamesThePool(text) {
-		return []entry.HolderID{entry.Pool}
-	}
-	found := s.HoldersByHandle(text)
-	if id, err := entry.ParseHash(text); err == nil {
-		if _, exists := s.Holder(id); exists {
-			return []entry.HolderID{id}
-		}
-	}
-	for id, h := range c.Holders {
-		named := id.String() == text || id.Short() == text || h.Handle != "" && rules.FoldHandle(h.Handle) == rules.FoldHandle(text)
-		if named && !slices.Contains(found, id) {
-			found = append(found, id)
-		}
-	}
-	slices.SortFunc(found, func(a, b entry.HolderID) int { return slices.Compare(a[:], b[:]) })
-	return found
-}
 
 // holder explains what was undone for a holder. s is the legitimate state, which may lack
 // the records, and whole gives it with them. Review must be unfolded.

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/registry/names"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -143,15 +145,18 @@ func (c Case) FindKey(s *state.State, name string) (sig.PublicKey, error) {
 	if isDigits(name) {
 		return c.KeysByDigits(s)(name)
 	}
-	holders := []entry.HolderID{entry.Pool}
+	holder := names.Reading{Holder: entry.Pool}
 	if name != "registrar" {
-		holders = c.Named(s, name)
+		var err error
+		if holder, err = c.Names(s).One(name, names.Holder); errors.Is(err, names.ErrNone) {
+			return onlyKey(name, nil)
+		} else if err != nil {
+			return sig.PublicKey{}, fmt.Errorf("after %s, %w", KeyPrefix, err)
+		}
 	}
 	found := map[sig.PublicKey]bool{}
-	for _, id := range holders {
-		for _, key := range c.keysAtHead(s, id) {
-			found[key] = true
-		}
+	for _, key := range c.keysAtHead(s, holder.Holder) {
+		found[key] = true
 	}
 	return onlyKey(name, found)
 }
@@ -171,7 +176,7 @@ func (c Case) KeysByDigits(s *state.State) func(name string) (sig.PublicKey, err
 		}
 		if !isDigits(name) {
 			return key, fmt.Errorf("a ruling names a key only by its digits, at least the first %d, and not as %.80q: cadastre explain shows them, if asked about %sHANDLE",
-				shortestID, name, KeyPrefix)
+				names.FewestDigits, name, KeyPrefix)
 		}
 		matching, digits := map[sig.PublicKey]bool{}, strings.ToLower(name)
 		for key := range known() {
@@ -188,7 +193,7 @@ func (c Case) KeysByDigits(s *state.State) func(name string) (sig.PublicKey, err
 
 func isDigits(name string) bool {
 	_, err := sig.ParsePublicKey(name)
-	return err == nil || len(name) >= shortestID && strings.Trim(strings.ToLower(name), "0123456789abcdef") == ""
+	return err == nil || names.AreDigits(name)
 }
 
 func onlyKey(name string, found map[sig.PublicKey]bool) (sig.PublicKey, error) {
@@ -200,10 +205,10 @@ func onlyKey(name string, found map[sig.PublicKey]bool) (sig.PublicKey, error) {
 		choices = append(choices, KeyPrefix+key.String())
 	}
 	if len(choices) == 0 {
-		return sig.PublicKey{}, fmt.Errorf("%.80q names no key: give its digits or at least the first %d; %s by itself lists some, and a question also takes a handle (after holder: if it looks like digits) or \"registrar\"", name, shortestID, KeyPrefix)
+		return sig.PublicKey{}, fmt.Errorf("%.80q names no key: give its digits or at least the first %d; %s by itself lists some, and a question also takes a handle (after holder: if it looks like digits) or \"registrar\"", name, names.FewestDigits, KeyPrefix)
 	}
 	slices.Sort(choices)
-	return sig.PublicKey{}, fmt.Errorf("%.80q has %d keys, so choose one, by its first %d digits or more:\n  %s", name, len(choices), shortestID, strings.Join(choices, "\n  "))
+	return sig.PublicKey{}, fmt.Errorf("%.80q has %d keys, so choose one, by its first %d digits or more:\n  %s", name, len(choices), names.FewestDigits, strings.Join(choices, "\n  "))
 }
 
 // knownKeys has each key that ever had a role, was ruled stolen, or signed a listed change, whatever became

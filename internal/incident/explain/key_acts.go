@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
@@ -165,6 +166,6 @@ func (c Case) act(s *state.State, index uint64, change *entry.Change) *Act {
 	if r, ok := entry.Addresses(change.Op); ok {
 		act.Range = &r
 	}
-	act.Says = withNames(change.Op.String(), act.Parties, func(id entry.HolderID) string { return c.NameIn(s, id) })
+	act.Says = headline.Renamed(change.Op.String(), act.Parties, func(id entry.HolderID) string { return c.NameIn(s, id) })
 	return act
 }

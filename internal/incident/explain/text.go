@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"meridian.example/cadastre/entry"
@@ -226,6 +227,9 @@ func (p Printer) holders(t *Title) {
 
 // Answer prints whatever an answer holds.
 func (p Printer) Answer(a *Answer) {
+	if len(a.Readings) > 0 {
+		fmt.Fprintf(p.W, "That name can mean %d things:\n  %s\n\n", len(a.Readings), strings.Join(a.Readings, "\n  "))
+	}
 	list(p, a.Changes, p.Story)
 	p.more(a.More)
 	list(p, a.Holders, p.Account)

@@ -138,16 +138,16 @@ func (f *Findings) addOwners(s *state.State, c *Change) {
 // keysLeft describes a holder as it will be once the ruling's stolen keys are removed.
 func (f *Findings) keysLeft(s *state.State, id entry.HolderID, h rules.Holder) Holder {
 	described := Holder{Exists: true, Handle: h.Handle(), Name: h.Fields.Get("name")}
-	managers := 0
+	left := rules.Signatories{ID: id, Holder: h, Contacts: map[sig.PublicKey]rules.Contact{}}
 	for key, contact := range s.Contacts(id) {
 		if slices.ContainsFunc(f.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == key }) {
 			described.LostKeys++
-		} else if contact.Roles&entry.RoleManage != 0 {
-			managers++
+		} else {
+			left.Contacts[key] = contact
 		}
 	}
 	// The record itself gives the pool its new keys.
-	described.Keyless = id != entry.Pool && managers < h.Need(entry.RoleManage)
+	described.Keyless = id != entry.Pool && left.Lacking() > 0
 	if h.Custodial() {
 		custodians := rules.Custodians(s)
 		described.Custodial = len(custodians) > 0 && rules.InCustody(s, id, h, custodians)

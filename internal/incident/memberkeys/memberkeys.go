@@ -151,7 +151,7 @@ func givesKeys(order client.Bundle, members []ceremony.MemberKey) bool {
 				handles[b.Holder] = change.Handles[n]
 			}
 			i := slices.IndexFunc(unmet, func(m ceremony.MemberKey) bool {
-				return b.Key == m.Key && (m.Holder == handles[b.Holder] || m.Holder == b.Holder.String())
+				return b.Key == m.Key && m.IsFor(b.Holder, handles[b.Holder])
 			})
 			if i >= 0 {
 				unmet = slices.Delete(unmet, i, i+1)

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/baselist"
+	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/ruling"
@@ -212,10 +213,8 @@ func (t *trial) auditLive(ctx context.Context, keep bool) (err error) {
 		if _, _, err := t.asked.checkNewKeys(result.Replay); err != nil {
 			return fmt.Errorf("%w: %w", errNewKeys, err)
 		}
-		for _, member := range t.options.Members {
-			if err := member.Check(result.Replay.State, f.Ruling); err != nil {
-				return fmt.Errorf("%w: --member-key: %w", errNewKeys, err)
-			}
+		if err := ceremony.CheckMemberKeys(t.options.Members, result.Replay.State, f.Ruling); err != nil {
+			return fmt.Errorf("%w: --member-key: %w", errNewKeys, err)
 		}
 		if !keep {
 			result.KeepAdoptedPages(ctx)

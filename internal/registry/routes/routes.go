@@ -43,11 +43,12 @@ func ParseThreshold(value string) (int, error) {
 
 // IsField reports whether a record's field is one of this package's.
 func IsField(name string) bool {
-	switch name {
-	case FieldProviders, FieldNameServers, FieldDS, FieldAliases:
-		return true
-	}
-	return isRouteField(name) || isSetField(name) || isEditField(name) || IsPageField(name)
+	return IsStatementField(name) || name == FieldAliases || isSetField(name) || isEditField(name) || IsPageField(name)
+}
+
+// IsStatementField reports whether a field is of routes, providers or reverse DNS, and not of AS sets.
+func IsStatementField(name string) bool {
+	return name == FieldProviders || name == FieldNameServers || name == FieldDS || isRouteField(name)
 }
 
 // ClassOfField returns the class of the RPSL objects that give a field, or "" if it is no object of its own, and whether IsField.

@@ -48,6 +48,10 @@ func (r *Reader) lookup(ctx context.Context, request LookupRequest) (Lookup, err
 	if err != nil {
 		return Lookup{}, bridge.BadInput(err)
 	}
+	others, err := answers.OtherReadings(ctx, r.client, request.Query, q.Handle, q.Range)
+	if err != nil {
+		return Lookup{}, blameInput(err)
+	}
 	ask := r.client.Lookup
 	if q.Kind == state.QueryHolder || q.Kind == state.QuerySet { // A part of the contacts, or of a set's lists, would mislead.
 		ask = r.client.LookupAll
@@ -61,6 +65,10 @@ func (r *Reader) lookup(ctx context.Context, request LookupRequest) (Lookup, err
 		return Lookup{}, err
 	}
 	l := r.showAnswer(q, a)
+	for _, other := range others {
+		l.Warnings = append(l.Warnings, Warning{Kind: "reading", Title: "That can mean something else too", Text: answers.AlsoMeans(request.Query, q.Range, other)})
+		l.Links = append(l.Links, Link{"Look up " + other.Spelling(), other.Spelling()})
+	}
 	switch {
 	case answers.LacksHolder(a.Answer.Answer):
 		l.Summary = fmt.Sprintf("%q is not an address, a range or an AS number. %s", request.Query, l.Summary)

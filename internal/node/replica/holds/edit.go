@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/names"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -145,27 +148,38 @@ func Scope(what string, s *state.State) (api.Hold, error) {
 	if err != nil {
 		return api.Hold{}, fmt.Errorf("give a range, holder:HANDLE or key:HEX: %w", err)
 	}
+	// A hold names a holder only after "holder:", so only a number without its AS is in doubt.
+	if _, err := strconv.ParseUint(what, 10, 32); err == nil {
+		if _, err := directoryOf(s).One(what, names.Holder|names.Numbers); err != nil {
+			return api.Hold{}, err
+		}
+	}
 	return api.Hold{Range: &r}, nil
 }
 
+// directoryOf also knows the other names of a holder, as a lookup does.
+func directoryOf(s *state.State) names.Directory {
+	d := names.In(s, nil)
+	d.Handles = func(handle string) []entry.HolderID {
+		if ids := s.HoldersByHandle(handle); len(ids) > 0 {
+			return ids
+		}
+		if other := s.HolderByOtherName(handle); other != nil {
+			return []entry.HolderID{other.ID}
+		}
+		return nil
+	}
+	return d
+}
+
 func holderScope(name string, s *state.State) (api.Hold, error) {
-	q, err := state.ParseTyped("holder:" + name)
-	if err != nil {
-		return api.Hold{}, err
-	}
-	a, err := s.Lookup(q)
-	if err != nil {
-		return api.Hold{}, err
-	}
-	if _, isAbsent := a.ByOrganisation(); isAbsent {
-		a.Holder = s.HolderByOtherName(q.Handle)
-	}
-	switch {
-	case len(a.Ambiguous) > 0:
-		return api.Hold{}, fmt.Errorf("%d holders have the handle %.80q: give holder:ID, with an id that cadastre lookup shows", len(a.Ambiguous), name)
-	case a.Holder == nil:
+	named, err := directoryOf(s).One(name, names.Holder)
+	if errors.Is(err, names.ErrNone) {
 		return api.Hold{}, fmt.Errorf("no holder has %.80q as its handle or id: cadastre status shows the id of one that was renamed while it was held", name)
+	} else if err != nil {
+		return api.Hold{}, err
 	}
+	holder, _ := s.Holder(named.Holder)
 	// An intruder's handle can have any length.
-	return api.Hold{Holder: &a.Holder.ID, Handle: fmt.Sprintf("%.64s", a.Holder.Handle)}, nil
+	return api.Hold{Holder: &named.Holder, Handle: fmt.Sprintf("%.64s", holder.Handle())}, nil
 }

@@ -29,14 +29,19 @@ type Undone struct {
 	Restored []string `json:"restored,omitempty"`
 	// ReplacedAfter is a deletion of the record that falls. The holder has since created the record anew, and that stands.
 	ReplacedAfter uint64 `json:"replaced_after,omitempty"`
+	// RemovedBy is an edit that falls, and that removed routing which is not back, since the record has been deleted or rewritten.
+	RemovedBy uint64 `json:"removed_by,omitempty"`
 }
 
-// NotRestored says what a holder has lost by replacing the record, or nothing if it has not.
-func (u Undone) NotRestored() []string {
-	if u.ReplacedAfter == 0 {
-		return nil
+// NotRestored says what a holder has lost by deleting or replacing the record, or nothing if it has not.
+func (u Undone) NotRestored() (lines []string) {
+	if u.ReplacedAfter != 0 {
+		lines = append(lines, fmt.Sprintf("the fields that the record of %s had before entry %d deleted it, since its holder then created it anew: sign those again", u.Numbers, u.ReplacedAfter))
 	}
-	return []string{fmt.Sprintf("the fields that the record of %s had before entry %d deleted it, since its holder then created it anew: sign those again", u.Numbers, u.ReplacedAfter)}
+	if u.RemovedBy != 0 {
+		lines = append(lines, fmt.Sprintf("any routing that entry %d removed from the record of %s, since its holder then deleted or rewrote that: sign it again if you want it", u.RemovedBy, u.Numbers))
+	}
+	return lines
 }
 
 // Fallen yields the changes that a recovery sets aside, in order. It is run several times.
@@ -210,6 +215,10 @@ type comparison struct {
 	dropped uint64
 	// ended is that of the last fallen deletion before written, the oldest write that the recovered record shows.
 	ended, written uint64
+	// removed is that of the last fallen edit which removed routing that the recovered record cannot show.
+	removed uint64
+	// isAbsent says that a member has the numbers afterwards, and no record of them.
+	isAbsent bool
 	// isMembers says that a holder other than the pool has the numbers afterwards. Otherwise no set counts then.
 	isMembers bool
 	// sets are those of version 7. setsCleared is the last fallen change that ended them all with the record.
@@ -245,13 +254,13 @@ func (u *Undoing) Among(answers iter.Seq[*state.Answer]) (all []Undone) {
 	for _, numbers := range slices.SortedFunc(maps.Keys(records), number.Range.Compare) {
 		c := records[numbers]
 		c.served.Sets = slices.DeleteFunc(c.served.Sets, func(old routes.Set) bool { return c.sets[old.Name] != nil })
-		undone := Undone{numbers, c.holder, without(c.served, c.recovered), without(c.recovered, c.served), c.ended}
+		undone := Undone{numbers, c.holder, without(c.served, c.recovered), without(c.recovered, c.served), c.ended, c.removed}
 		for _, name := range slices.Sorted(maps.Keys(c.sets)) {
 			if withdrawn, restored := c.sets[name].lines(name, max(c.dropped, c.setsCleared)); len(withdrawn)+len(restored) > 0 {
 				undone.Withdrawn, undone.Restored, u.Sets = append(undone.Withdrawn, withdrawn...), append(undone.Restored, restored...), append(u.Sets, name)
 			}
 		}
-		if len(undone.Withdrawn)+len(undone.Restored) > 0 || c.ended > 0 {
+		if len(undone.Withdrawn)+len(undone.Restored) > 0 || c.ended+c.removed > 0 {
 			all = append(all, undone)
 		}
 	}
@@ -267,7 +276,21 @@ func (u *Undoing) apply(c *comparison, index uint64, op *entry.RecordOp) {
 		}
 		return
 	}
+	before := c.served
 	c.served = u.after(c.served, index, op)
+	// If undoing a removal brings nothing back, then what it removed has gone in another way.
+	if (c.isAbsent || index < c.written) && removesRouting(op) && slices.Equal(before.lines(), c.served.lines()) {
+		c.removed = index
+	}
+}
+
+func removesRouting(op *entry.RecordOp) bool {
+	for name, value := range op.Fields.All() {
+		if value == "" && routes.IsStatementField(name) {
+			return true
+		}
+	}
+	return false
 }
 
 func (u *Undoing) compare(a *state.Answer) *comparison {
@@ -292,6 +315,7 @@ func (u *Undoing) compare(a *state.Answer) *comparison {
 			}
 		}
 	}
+	c.isAbsent = c.isMembers && written == math.MaxUint64
 	if c.holder = a.Holder.Handle; written > c.dropped {
 		c.served = c.recovered
 	}
