@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -48,6 +47,8 @@ type recoverFlags struct {
 
 	replicaConfigFiles []string
 	replicaConfigs     []replicaConfig
+	// formerReplicas are the URLs of the closing epoch's.
+	formerReplicas []string
 }
 
 func recoverCommand() *cobra.Command {
@@ -128,9 +129,6 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 	if f.replicaConfigs, err = input.Each(f.replicaConfigFiles, readReplicaConfig); err != nil {
 		return o, err
 	}
-	if _, err := f.configsFor(cmp.Or(len(f.replicas), len(o.Chain.Addresses().Replicas), len(o.Chain.Current().Record.Config.Replicas))); err != nil {
-		return o, err
-	}
 	if f.keyDir != "" {
 		if err := f.makeKeys(cmd.Context(), o.Setup); err != nil {
 			return o, err
@@ -152,7 +150,10 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 	if o.Sources.Key == nil && len(o.Signatures.AtHand) > 0 {
 		o.Sources.Key = o.Signatures.AtHand[0].Key
 	}
-	return o, f.readNewKeys(&o)
+	if err := f.readNewKeys(&o); err != nil {
+		return o, err
+	}
+	return o, f.tryReplicaConfigs(&o)
 }
 
 func (f *recoverFlags) readNewKeys(o *recovery.Options) error {

@@ -111,8 +111,10 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 			words = append(words, "--cut-at", settle.CutName(s.Head))
 			g.Done += "\nIt CUTS the log, and may lose saved updates. Each trustee types the cut that they all chose."
 		}
-		if order != nil {
+		if ceremony.Enclosed(s) != nil {
 			words = append(words, "--member-keys")
+		} else if order != nil {
+			g.Done += "\nThe order on members' keys is too large to travel with it, so the trustees sign that once the epoch is open."
 		}
 	}
 	g.Done += fmt.Sprintf("\nIt has %d of the %d signatures that it needs. Its digest is %s", w.Have, w.Need, ceremony.Digest(w.Statement()))

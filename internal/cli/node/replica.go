@@ -85,17 +85,25 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 	return cmd
 }
 
-// PeerPortIn reads a replica's settings file as the replica would, and returns the port on which it hears the others.
-func PeerPortIn(path string) (string, error) {
+// PeersIn reads a replica's settings as the replica would, and returns where it listens for its peers and where it calls them.
+func PeersIn(path string) (listen string, calls []string, _ error) {
 	flags := replicaCommand().Flags()
 	if err := flagset.ReadConfig(flags, path); err != nil {
-		return "", err
+		return "", nil, err
 	}
-	_, port, err := net.SplitHostPort(flags.Lookup("peer-listen").Value.String())
-	if err != nil || !flags.Changed("listen") {
-		return "", fmt.Errorf("%s is no replica's: it needs listen and peer-listen, each with a port", path)
+	listen = flags.Lookup("peer-listen").Value.String()
+	if _, _, err := net.SplitHostPort(listen); err != nil || !flags.Changed("listen") {
+		return "", nil, fmt.Errorf("%s is no replica's: it needs listen and peer-listen, each with a port", path)
 	}
-	return port, nil
+	lines, _ := flags.GetStringArray("peer") // it is of that type
+	peers, err := input.Each(lines, peer.ParseMember)
+	if err != nil {
+		return "", nil, fmt.Errorf("%s: peer: %w", path, err)
+	}
+	for _, p := range peers {
+		calls = append(calls, p.Addr)
+	}
+	return listen, calls, nil
 }
 
 func (f *replicaFlags) config() (cfg replica.Config, err error) {

@@ -108,6 +108,9 @@ func (s *session) run(ctx context.Context) (next *trust.Chain, err error) {
 				s.sayOnce("post", "WARNING: the commander may not see what you post, though it is tried again: %s", oneLine(problem))
 			}
 		case s.readiness = <-s.checker.readiness:
+			if note := s.readiness.Checkpoint; note != nil {
+				s.offers.Witnessed = s.chain.Current().ClaimedTime(note)
+			}
 		case v := <-s.checker.verdicts:
 			s.takeVerdict(v)
 		case line, isLine := <-s.answers():
@@ -348,7 +351,7 @@ func (s *session) reply(o *attendance.Offer) board.Reply {
 		r.State = board.Fetching
 	case o == nil:
 	case o.Record == nil && s.isReady(o), o.Record != nil && s.isRight(o):
-		r.State, r.Checkpoint = board.Ready, s.readiness.Checkpoint
+		r.SetReady(s.chain.Current(), s.readiness.Checkpoint)
 	default:
 		r.State = board.Checking
 	}
@@ -389,7 +392,8 @@ func (s *session) takeVerdict(v *verdict) {
 // afterSigning keeps the signatures on the board, and vouches. No other record can be signed now.
 func (s *session) afterSigning(ctx context.Context) {
 	s.closeQuestion()
-	id, reply := ceremony.Digest(s.signedRecord), board.Reply{State: board.Ready, Checkpoint: s.readiness.Checkpoint, Signatures: s.signatures.Signatures}
+	id, reply := ceremony.Digest(s.signedRecord), board.Reply{Signatures: s.signatures.Signatures}
+	reply.SetReady(s.chain.Current(), s.readiness.Checkpoint)
 	for _, o := range s.offers.All(s.choice.Drafter) {
 		switch {
 		case o.ID == id && o.Proposal != nil:
@@ -398,6 +402,9 @@ func (s *session) afterSigning(ctx context.Context) {
 			s.sayOnce("another record", "WARNING: ANOTHER RECORD is offered than the one that you signed, and you cannot sign two. Tell the commander and the other trustees.")
 		}
 	}
+	short, digest := reply, s.signedRecord.Digest()
+	short.Signatures = map[trust.Hash]sig.Signature{digest: reply.Signatures[digest]}
+	s.mail.SetShort(short)
 	s.mail.Set(reply)
 	s.sayOnce("signed", "You have signed the record. Waiting for epoch %d to open.", s.signedRecord.Epoch)
 	if s.right != nil && s.right.offer.Record.Digest() != s.signedRecord.Digest() {

@@ -1,10 +1,13 @@
 package board
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/sig"
@@ -141,4 +144,33 @@ func TestOnlyTheWitnessesSayThatWritesAreStopped(t *testing.T) {
 		t.Errorf("with a second proposal in a fenced epoch: %+v", got)
 	}
 	s.Expect(s.trustee(3).attend().await(fenceQuestion), "WRITES ARE STOPPED already")
+}
+
+func TestHundredsOfMembersGetTheirKeysThroughTheMailbox(t *testing.T) {
+	s := newScene(t)
+	c, commander := s.Client(), s.operator()
+	args := recoverArgs("--wait", "--ruling", s.Ruling(`{"give_up": {"entries": []}}`))
+	head := site.Must(c.Refresh(s.Context()))
+	var enrolments client.Bundle
+	for i := range 400 {
+		handle, key := fmt.Sprint("ORG-", i), sig.GenerateKey()
+		enrolments = append(enrolments, c.DraftAt(head, site.Enrolment(handle, key, entry.Hash{}, true)))
+		enrolments[i].Sign(key)
+		args = append(args, "--member-key", handle+"="+sig.GenerateKey().Public().String())
+	}
+	enrolments.Sign(s.Registrar())
+	for _, result := range c.SubmitPatiently(s.Context(), enrolments) {
+		s.Check(result.Err)
+	}
+	s.Expect(commander.run(1, recoverArgs("--reason", "M\xe4rz")...), "is not UTF-8")
+
+	attending := []*program{s.trustee(0).attend(), s.trustee(1).attend(), s.trustee(2).attend()}
+	recovering := commander.start(args...)
+	for _, question := range []string{fenceQuestion, recordQuestion} {
+		words := recovering.words()
+		for _, trustee := range attending {
+			trustee.signs(question, words)
+		}
+	}
+	s.Expect(recovering.exits(0), "change submit", "!sign the order on members")
 }

@@ -3,6 +3,7 @@ package attendance
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ type Mail struct {
 	mu    sync.Mutex
 	body  []byte
 	gist  []byte // the reply without what changes all the time
+	short []byte // what is posted if the mirrors find body too large, or nil
 	isNew chan struct{}
 }
 
@@ -56,6 +58,25 @@ func (m *Mail) Set(r board.Reply) {
 	m.body, m.gist = body, gist
 }
 
+// SetShort gives the reply to fall back on. A mirror that is not upgraded cannot take the signatures on a long order, and the record's must not wait for those.
+func (m *Mail) SetShort(r board.Reply) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.short = r.Marshal()
+}
+
+// send falls back on the short reply.
+func (m *Mail) send(ctx context.Context, post func(context.Context, []byte) error, body []byte) error {
+	err := post(ctx, body)
+	m.mu.Lock()
+	short := m.short
+	m.mu.Unlock()
+	if errors.Is(err, mailbox.ErrTooLarge) && short != nil {
+		return post(ctx, short)
+	}
+	return err
+}
+
 // Body is the letter of the last reply that was Set, or nil.
 func (m *Mail) Body() []byte {
 	m.mu.Lock()
@@ -84,7 +105,7 @@ func (m *Mail) keepPosting(ctx context.Context, post func(context.Context, []byt
 		posting, cancel := context.WithCancel(ctx)
 		var running sync.WaitGroup
 		running.Go(func() {
-			if err := post(posting, body); err != nil && posting.Err() == nil {
+			if err := m.send(posting, post, body); err != nil && posting.Err() == nil {
 				select {
 				case m.Failures <- err:
 				default:

@@ -3,6 +3,7 @@ package attendance
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/board"
+	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/sig"
 )
 
@@ -36,6 +38,25 @@ func TestASignatureWaitsForNoFrozenMirrorAndProgressIsPaced(t *testing.T) {
 		defer mu.Unlock()
 		if want := []time.Duration{0, progressEvery, signed, signed + board.RepostEvery}; !slices.Equal(times, want) {
 			t.Fatalf("it posted at %v, want %v", times, want)
+		}
+	})
+}
+
+func TestTheRecordsSignatureGetsPastMirrorsThatTakeNoLongLetter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		taken, m := make(chan []byte, 1), NewMail()
+		short := board.Reply{State: board.Ready, Signatures: map[entry.Hash]sig.Signature{{1}: {2}}}
+		m.SetShort(short)
+		m.Set(board.Reply{State: board.Ready, Why: strings.Repeat("x", mailbox.ShortNote)})
+		go m.keepPosting(t.Context(), func(_ context.Context, body []byte) error {
+			if len(body) > mailbox.ShortNote {
+				return mailbox.ErrTooLarge
+			}
+			taken <- body
+			return nil
+		})
+		if got := <-taken; !slices.Equal(got, short.Marshal()) {
+			t.Errorf("it posted %s", got)
 		}
 	})
 }

@@ -93,6 +93,9 @@ func (o *Offer) Kind() trust.Kind {
 
 // Offers collects them from the mailbox and from files.
 type Offers struct {
+	// Witnessed is as in board.Board.
+	Witnessed time.Time
+
 	chain *trust.Chain
 	board *board.Board
 	// posted has an offer for each of the board's calls, which lasts as long as that does.
@@ -191,5 +194,6 @@ func (s *Offers) Status(o *Offer, now time.Time) *board.Status {
 	if call.Proposal == nil {
 		call.Proposal = new(board.Proposal)
 	}
+	s.board.Witnessed = s.Witnessed
 	return s.board.Status(&call, now)
 }

@@ -96,6 +96,10 @@ func (s *Shown) Changes(record *trust.Record, r *Recomputed) (c Changes) {
 		if len(p.Members) == 0 {
 			order, err = nil, nil
 		}
+		if len(p.Members) > 0 && ceremony.Enclosed(record) == nil {
+			add(true, "It does NOT give the members the keys that were proposed. Their order can be signed once the epoch is open.")
+			order, err, c.OfKeys = nil, nil, true
+		}
 		c.OfKeys = add(err != nil || !ceremony.SameOrder(order, ceremony.Enclosed(record)), "The members' new keys are not those that were proposed.") || c.OfKeys
 		add(p.CutAt == nil && len(record.Abandoned) > 0, "It CUTS the log at %d entries.", record.Head.Size)
 		add(p.CutAt != nil && *p.CutAt != record.Head, "It does not end the log at the CUT that was proposed, but after %d entries.", record.Head.Size)

@@ -19,6 +19,8 @@ type Board struct {
 	// No letter shows either: a fence that a quorum has signed stops nothing until it is sent.
 	Closed bool
 	Fence  *trust.Fence
+	// Witnessed, if the caller has set it, is the time of the newest fully cosigned checkpoint that the caller knows.
+	Witnessed time.Time
 	// Calls have passed Call.Check. There may be several, of which only people can tell the right one.
 	Calls []PostedCall
 	// Replies are by the key of a trustee of the chain's newest epoch.

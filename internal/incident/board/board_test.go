@@ -160,6 +160,18 @@ func TestOnlyAFreshReadyForThisProposalCounts(t *testing.T) {
 	if !b.Status(&board.Call{Proposal: p, Fence: p.Fence()}, now).Trustees[0].Ready {
 		t.Error("nobody can be ready once the registry has stopped")
 	}
+	dated := ready(chain, p, old)
+	dated.Checkpoint.Signatures = dated.Checkpoint.Signatures[1:2]
+	claimed := ready(chain, p, now)
+	claimed.Checkpoint.Signatures = claimed.Checkpoint.Signatures[1:2]
+	b.AddReply(trustees[0].Key, now, dated.Marshal())
+	b.AddReply(trustees[1].Key, now, claimed.Marshal())
+	if !b.Status(&board.Call{Proposal: p, Fence: p.Fence()}, now).Trustees[0].Ready {
+		t.Error("one cosignature makes a colleague lag")
+	}
+	if b.Witnessed = now; !slices.Equal(b.Status(&board.Call{Proposal: p, Fence: p.Fence()}, now).Ready(), []string{trustees[1].Name}) {
+		t.Error("a shortened note does not show who lags behind the reader's own")
+	}
 	upkeep := board.Propose(trust.Upkeep, chain.Current(), "a new witness")
 	b.AddReply(trustees[0].Key, now, (&board.Reply{State: board.Ready, Proposal: upkeep.Digest()}).Marshal())
 	b.AddReply(trustees[1].Key, now, ready(chain, upkeep, now).Marshal())

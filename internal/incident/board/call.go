@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -52,6 +53,16 @@ func (c *Call) Marshal(drafter *sig.PrivateKey) []byte {
 	}
 	text, _ := json.Marshal(form) // it has only strings, bytes and JSON
 	return seal(text, drafter)
+}
+
+// Letter is Marshal, but fails unless the mailbox would take the body, and a trustee's program could read it.
+func (c *Call) Letter(drafter *sig.PrivateKey) ([]byte, error) {
+	body := c.Marshal(drafter)
+	if len(body) > mailbox.MaxBody {
+		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", mailbox.ErrTooLarge, len(body), mailbox.MaxBody)
+	}
+	_, err := ParseCall(body)
+	return body, err
 }
 
 // seal deflates since a record goes to each trustee while writes are stopped, and is mostly base64.

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -72,6 +73,10 @@ func (p *Proposal) SetVersion(e *trust.Epoch, version int) {
 
 // Marshal returns the one form that ParseProposal reads.
 func (p *Proposal) Marshal() []byte {
+	if draft, _ := json.Marshal(p.Ruling); string(draft) == "{}" { // its lists may be empty, and would come back as none
+		p = new(*p)
+		p.Ruling = ruling.Draft{}
+	}
 	file, _ := json.Marshal(p) // only a time after the year 9999 fails, and no ruling has one
 	return append(file, '\n')
 }
@@ -99,6 +104,21 @@ func ParseProposal(file []byte) (*Proposal, error) {
 		return nil, errors.New("bad proposal: it is for an upkeep, and has parts of a recovery")
 	}
 	return p, nil
+}
+
+// CheckReadable is for the commander, whom no trustee could tell that ParseProposal refuses the proposal.
+func (p *Proposal) CheckReadable() error {
+	texts := []string{p.Reason}
+	for _, m := range p.Members {
+		texts = append(texts, m.Holder)
+	}
+	if i := slices.IndexFunc(texts, func(text string) bool { return !utf8.ValidString(text) }); i >= 0 {
+		return fmt.Errorf("%+.200q is not UTF-8, so the trustees could not read it: type it again in a terminal that uses UTF-8, or in ASCII", texts[i])
+	}
+	if _, err := ParseProposal(p.Marshal()); err != nil {
+		return fmt.Errorf("no trustee could read the proposal that these options make: %w", err)
+	}
+	return nil
 }
 
 // Digest covers all of the proposal.

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -42,9 +43,30 @@ type Reply struct {
 	Total       uint64 `json:"total,omitempty"`
 	SecondsLeft uint32 `json:"seconds_left,omitempty"`
 	// Checkpoint goes with Ready. It is the newest fully cosigned one that the trustee has checked up to, if there is any.
+	// See SetReady.
 	Checkpoint *checkpoint.Signed `json:"checkpoint,omitempty"`
 	// Signatures are the trustee's own, by what each signs: a fence's digest, a record's, or the ID of a change in an order.
 	Signatures map[entry.Hash]sig.Signature `json:"signatures,omitempty"`
+}
+
+// longestNote leaves a quarter of a short letter for the rest of a reply.
+const longestNote = mailbox.ShortNote * 3 / 4
+
+// SetReady says that the trustee has checked e up to a note, which may be nil. Of a note that is too long it keeps only the
+// cosignature that gives its time. That still tells how far this trustee has come, though it no longer proves that others lag.
+func (r *Reply) SetReady(e *trust.Epoch, note *checkpoint.Signed) {
+	r.State, r.Checkpoint = Ready, note
+	if note == nil || len(note.Bytes()) <= longestNote {
+		return
+	}
+	at := e.ClaimedTime(note)
+	dating := slices.IndexFunc(note.Signatures, func(line checkpoint.Signature) bool {
+		_, role := e.Cosigner(line.Name)
+		return role == trust.Witness && line.Time().Equal(at)
+	})
+	if r.Checkpoint = nil; dating >= 0 {
+		r.Checkpoint = &checkpoint.Signed{Checkpoint: note.Checkpoint, Signatures: note.Signatures[dating : dating+1]}
+	}
 }
 
 // Marshal returns the letter's body.

@@ -140,14 +140,14 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 		if b.Fence != nil && b.Fence.Digest() == fence.Digest() { // which has the signatures that came by file too
 			fence = b.Fence
 		}
-		if onFence = b.signers(fence); b.Closed {
+		if onFence = b.Signers(fence); b.Closed {
 			s.Stage = Fenced
 		} else if len(onFence) >= s.Quorum {
 			s.Stage = Signed
 		}
 		if call.Record != nil {
 			s.Stage, record = Drafted, call.Record.Digest()
-			if onRecord = b.signers(call.Record); len(onRecord) >= s.Quorum {
+			if onRecord = b.Signers(call.Record); len(onRecord) >= s.Quorum {
 				s.Stage = Opening
 			}
 		}
@@ -178,8 +178,8 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 	return s
 }
 
-// signers are the trustees who have signed s, on s itself or in a reply.
-func (b *Board) signers(s trust.Statement) []trust.Trustee {
+// Signers are the trustees who have signed s, on s itself or in a reply.
+func (b *Board) Signers(s trust.Statement) []trust.Trustee {
 	config, digest := &b.Chain.Current().Config, s.Digest()
 	onFile := config.Signers(s)
 	return slices.DeleteFunc(slices.Clone(config.Trustees), func(t trust.Trustee) bool {
@@ -192,14 +192,18 @@ func (b *Board) signers(s trust.Statement) []trust.Trustee {
 	})
 }
 
-// checkedUpTo returns the time of each ready trustee's checkpoint, if that is fully cosigned, and the latest of them.
+// checkedUpTo returns the time of each ready trustee's checkpoint, and the latest time that is proven.
+// A trustee may say what it likes of its own check, but only a fully cosigned note shows that others lag.
 func (b *Board) checkedUpTo() (times map[sig.PublicKey]time.Time, newest time.Time) {
-	times = map[sig.PublicKey]time.Time{}
+	e := b.Chain.Current()
+	times, newest = map[sig.PublicKey]time.Time{}, b.Witnessed
 	for key, reply := range b.Replies {
 		if reply.State != Ready || reply.Checkpoint == nil {
 			continue
 		}
-		if v, err := b.Chain.Current().Verify(reply.Checkpoint); err == nil {
+		if len(reply.Checkpoint.Signatures) == 1 {
+			times[key] = e.ClaimedTimeOf(reply.Checkpoint, 1)
+		} else if v, err := e.Verify(reply.Checkpoint); err == nil {
 			if times[key] = v.Time; v.Time.After(newest) {
 				newest = v.Time
 			}

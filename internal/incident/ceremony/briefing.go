@@ -15,10 +15,16 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// The limits keep a draft to about a megabyte, since it goes to each trustee and back while writes are stopped, and its description short enough to read.
+// The limits keep a draft small, since it goes to each trustee and back while writes are stopped, and its description short enough to read.
+// They are in bytes, since an intruder chooses how long a verdict, a change or a holder's proof is.
 const (
+	maxVerdictBytes = 5 << 19
+	maxChangeBytes  = 256 << 10
+	maxProofBytes   = 256 << 10
+	// MaxBriefed is the most that Brief encodes, whatever the log holds.
+	MaxBriefed = maxVerdictBytes + maxChangeBytes + entry.MaxSize + maxProofBytes
+
 	maxBriefedVerdicts = 50_000
-	maxBriefedBytes    = 256 << 10 // of changes
 	shownHolders       = 30
 	shownCauses        = 10
 )
@@ -51,8 +57,11 @@ func Brief(quarantine verdict.List, count int, read func(index uint64) []byte, r
 	if len(quarantine) < count || count > maxBriefedVerdicts {
 		return json.Marshal(b)
 	}
-	b.Verdicts = quarantine.Append(nil)
-	room := maxBriefedBytes
+	if b.Verdicts = quarantine.Append(nil); len(b.Verdicts) > maxVerdictBytes {
+		b.Verdicts = nil
+		return json.Marshal(b)
+	}
+	room := maxChangeBytes
 	var undone []undoneChange
 	for _, dependent := range []bool{false, true} { // root causes get the room first
 		for _, v := range quarantine {
@@ -70,8 +79,12 @@ func Brief(quarantine verdict.List, count int, read func(index uint64) []byte, r
 			undone = append(undone, undoneChange{change, &v})
 		}
 	}
+	room = maxProofBytes
 	for _, id := range namedHolders(undone) {
-		b.Holders[id] = recovered.AppendProof(nil, holderQuery(id))
+		// A holder without a proof is shown by its identity.
+		if proof := recovered.AppendProof(nil, holderQuery(id)); b.Holders[id] == nil && len(proof) <= room {
+			b.Holders[id], room = proof, room-len(proof)
+		}
 	}
 	return json.Marshal(b)
 }

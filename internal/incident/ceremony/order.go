@@ -146,7 +146,7 @@ func findHolder(s *state.State, name string) (id entry.HolderID, holder rules.Ho
 	return id, holder, err
 }
 
-// Enclose puts an order in a record's briefing. If recovered is not nil, it adds
+// Enclose puts an order in a record's briefing, or takes it out if that is nil. If recovered is not nil, it adds
 // the proofs of the holders' handles.
 func Enclose(record *trust.Record, order client.Bundle, recovered *state.State) (err error) {
 	var b briefing
@@ -155,9 +155,12 @@ func Enclose(record *trust.Record, order client.Bundle, recovered *state.State) 
 			return err
 		}
 	}
-	b.Order, b.MoreOrders = order[0].Bytes(), nil
-	for _, change := range order[1:] {
+	b.Order, b.MoreOrders = nil, nil
+	for _, change := range order {
 		b.MoreOrders = append(b.MoreOrders, change.Bytes())
+	}
+	if len(order) > 0 {
+		b.Order, b.MoreOrders = b.MoreOrders[0], b.MoreOrders[1:]
 	}
 	if recovered != nil {
 		b.Members = map[entry.HolderID][]byte{}

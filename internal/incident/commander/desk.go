@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/preflight"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -103,10 +104,22 @@ func (d *Desk) Collect(ctx context.Context, w *ceremony.Waiting) ([]trust.Statem
 	}
 	if status := d.Status(); status != nil {
 		w.Have = max(w.Have, len(status.Signed()))
+		d.tryLetter(w)
 	} else if err := d.problem(); err != nil {
 		d.told.say(d.Log, "no mailbox", fmt.Sprintf("the mailbox is not in use, so send each trustee %s by hand, and put what comes back in %s: %v", w.File, d.Inbox(), err))
 	}
 	return nil, nil
+}
+
+// tryLetter tells people before the fence if they may have to carry the record themselves.
+func (d *Desk) tryLetter(w *ceremony.Waiting) {
+	fence, isFence := w.Statement().(*trust.Fence)
+	if !isFence {
+		return
+	}
+	if err := preflight.TryLetter(w.Chain, board.Call{Proposal: d.proposal, Fence: fence, Receipts: d.Receipts}, d.drafter); err != nil {
+		d.told.say(d.Log, "large record", fmt.Sprintf("WARNING: before the fence, agree with the trustees on a way to pass the record by hand. At its largest, %v", err))
+	}
 }
 
 // Await follows Collect, and waits until there are such copies. It calls meanwhile again and again.
@@ -206,12 +219,12 @@ func (d *Desk) saveFromMailbox(s trust.Statement) {
 		return
 	}
 	b := d.session.latest()
-	trustees, signed := &b.Chain.Current().Config, b.Signed(s)
-	signers := len(trustees.Signers(signed))
+	trustees, signers := &b.Chain.Current().Config, len(b.Signers(s))
 	_, isFence := s.(*trust.Fence)
 	if signers == len(trustees.Signers(s)) || isFence && signers < trustees.TrusteeQuorum {
 		return
 	}
+	signed := b.Signed(s)
 	// Each set of signers has its own file, since a mirror may later withhold a letter that it has shown.
 	path := filepath.Join(d.Inbox(), fmt.Sprintf("mailbox-%.8x", sha256.Sum256(signed.Marshal())))
 	err := durable.MkdirAll(d.Inbox(), 0o755)

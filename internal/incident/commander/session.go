@@ -172,8 +172,7 @@ func (s *session) post(call *board.Call, drafter *sig.PrivateKey) {
 		if call.Record == nil && !call.Proposal.IsNamedBy(call.Fence) {
 			s.unfit = errors.New("the fence has been signed by file, and for another proposal than these options make. To draft one that `trustee attend` can sign, delete it and its copies")
 		}
-		s.call = nil
-		s.send(nil)
+		s.withdraw()
 		return
 	}
 	isSame := s.call != nil && s.call.Proposal.Digest() == call.Proposal.Digest() && ceremony.Digest(s.call.Statement()) == ceremony.Digest(call.Statement())
@@ -187,9 +186,20 @@ func (s *session) post(call *board.Call, drafter *sig.PrivateKey) {
 	} else {
 		s.narrator.begin(s.board.Status(call, time.Now()))
 	}
+	var body []byte
+	if body, s.unfit = call.Letter(drafter); s.unfit != nil {
+		s.withdraw()
+		return
+	}
 	s.call = call
 	s.narrate()
-	s.send(call.Marshal(drafter))
+	s.send(body)
+}
+
+// withdraw needs the lock.
+func (s *session) withdraw() {
+	s.call = nil
+	s.send(nil)
 }
 
 // send needs the lock. Each letter waits for the goroutine of the one before, so that none overtakes a later one.
@@ -266,8 +276,7 @@ func (s *session) status(isFenced bool) *board.Status {
 func (s *session) close(withdraws bool) {
 	if status := s.status(false); withdraws && status != nil && status.AwaitsFence() && s.problem() == nil && !s.isClosed.Load() {
 		s.mu.Lock()
-		s.call = nil
-		s.send(nil)
+		s.withdraw()
 		s.mu.Unlock()
 		s.log.Printf("taking the proposal out of the mailbox: the same command posts it again")
 	}

@@ -80,3 +80,6 @@ func (g GiveUp) Covers(spans []stitch.Span) bool {
 		return !slices.ContainsFunc(named, func(n stitch.Span) bool { return n.Contains(s) })
 	})
 }
+
+// IsZero lets JSON leave out a list that is empty. It would otherwise be written once, and not when read and written again.
+func (g GiveUp) IsZero() bool { return len(g.Entries) == 0 }

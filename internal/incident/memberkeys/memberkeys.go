@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/preflight"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -40,7 +41,7 @@ func Parse(pair string) (ceremony.MemberKey, error) {
 
 // Gather drafts the order on members' keys, adds the signatures that have come
 // with the record's, and saves it. If the record is in a file awaiting signatures, the order
-// goes in that file too. The result is nil if there is no order. recovered, the record's state, may be nil.
+// goes in that file too, if it fits. The result is nil if there is no order. recovered, the record's state, may be nil.
 // With an error that wraps ceremony.ErrOtherOrder, all that has still been done.
 func Gather(dir string, members []ceremony.MemberKey, record *trust.Record, recovered *state.State, from ceremony.Signatures, awaiting string) (client.Bundle, error) {
 	asRead := *record // a trustee may have signed the directory's own file
@@ -90,7 +91,11 @@ func gather(dir string, members []ceremony.MemberKey, record *trust.Record, reco
 	if err := errors.Join(err, durable.WriteFile(filepath.Join(dir, File), marshalOrder(order), 0o644)); err != nil || awaiting == "" {
 		return order, err
 	}
-	if err := ceremony.Enclose(record, order, recovered); err != nil {
+	isOnItsWay := ceremony.SameOrder(ceremony.Enclosed(record), order)
+	if err = ceremony.Enclose(record, order, recovered); err == nil && !isOnItsWay && !preflight.Carries(record) {
+		err = ceremony.Enclose(record, nil, recovered)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return order, durable.WriteFile(awaiting, trust.MarshalDraft(record), 0o644)

@@ -1,6 +1,7 @@
 package memberkeys
 
 import (
+	"fmt"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -12,7 +13,9 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -116,5 +119,27 @@ func TestEachHolderGetsAnOrderOfItsOwnAndOneSigningCoversAll(t *testing.T) {
 	}
 	if ceremony.Digest(m.altered(plantKey).Statement) == ceremony.Digest(m.record) {
 		t.Error("the digest does not cover the last order")
+	}
+}
+
+func TestAnOrderThatIsTooLargeToTravelIsKeptForLater(t *testing.T) {
+	testenv.Slow(t)
+	m, txn := newMailing(t), state.Empty().Begin()
+	var members []ceremony.MemberKey
+	for i := range 5000 {
+		id := entry.Sum("holder", fmt.Append(nil, i))
+		txn.PutHolder(id, rules.Holder{LastResort: true})
+		members = append(members, ceremony.MemberKey{Holder: id.String(), Key: tt.Key(id.String()).Public()})
+	}
+	recovered, path := txn.Commit(), filepath.Join(m.dir, "record")
+	m.record.StateRoot = recovered.Root()
+	order, err := Gather(m.dir, members, m.record, recovered, ceremony.Signatures{}, path)
+	m.check(err)
+	sent, err := durable.Load(path, trust.ParseRecord)
+	m.check(err)
+	saved, err := savedOrder(m.dir, sent)
+	m.check(err)
+	if len(order) != len(members) || !ceremony.SameOrder(saved, order) || ceremony.Enclosed(sent) != nil || len(sent.Briefing) > 100 {
+		t.Errorf("%d changes are saved, and the record has a briefing of %d bytes", len(saved), len(sent.Briefing))
 	}
 }

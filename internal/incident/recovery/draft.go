@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/memberkeys"
+	"meridian.example/cadastre/internal/incident/preflight"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/node/cosigners"
@@ -147,15 +148,15 @@ func (d *draftStep) draft(ctx context.Context, result *examined) (*state.State, 
 	if err := d.keepOutdatedDigest(result, record); err != nil {
 		return nil, err
 	}
-	if err := d.asked.checkRoom(len(record.Marshal())); err != nil {
-		return nil, err
-	}
 	// Trustees at hand have the report, and writes are stopped meanwhile.
 	if !d.options.isQuorumAtHand(d.view.chain) {
 		read := result.audit.Head.Tree.NewReader().Entry
 		if record.Briefing, err = ceremony.Brief(result.audit.Replay.Quarantine, result.audit.Findings.Quarantined, read, recovered); err != nil {
 			return nil, err
 		}
+	}
+	if err := preflight.CheckDraft(d.view.chain, record); err != nil {
+		return nil, err
 	}
 	if err := d.dir.unsaved().keep(ctx, d.view.chain, result.audit, record); err != nil {
 		return nil, err

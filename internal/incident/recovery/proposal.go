@@ -16,18 +16,31 @@ func (q *request) proposeFence(o *Options, reason string) (*trust.Fence, error) 
 	if o.Propose == nil || o.isQuorumAtHand(q.view.chain) {
 		return e.Fence(reason), nil
 	}
-	config, pool, err := q.checkNewKeys(nil)
+	p, err := q.proposal(o, reason)
 	if err != nil {
 		return nil, err
 	}
-	p := board.Propose(trust.Recovery, e, reason)
-	p.Config, p.Pool, p.Operators, p.Ruling = config, pool, q.operators, q.nextRuling()
-	p.Members, p.DropBases, p.CutAt, p.FenceAnyway = o.Members, q.bases.Drop, q.cutAt, o.FenceAnyway
-	p.SetVersion(e, q.bases.Version(q.view.chain, &config, p.Ruling.KnownReach()))
+	if err := p.CheckReadable(); err != nil {
+		return nil, err
+	}
 	if err := o.Propose(p); err != nil {
 		return nil, err
 	}
 	return p.Fence(), nil
+}
+
+// proposal is all that the options ask of the next record.
+func (q *request) proposal(o *Options, reason string) (*board.Proposal, error) {
+	config, pool, err := q.checkNewKeys(nil)
+	if err != nil {
+		return nil, err
+	}
+	e := q.view.chain.Current()
+	p := board.Propose(trust.Recovery, e, reason)
+	p.Config, p.Pool, p.Operators, p.Ruling = config, pool, q.operators, q.nextRuling()
+	p.Members, p.DropBases, p.CutAt, p.FenceAnyway = o.Members, q.bases.Drop, q.cutAt, o.FenceAnyway
+	p.SetVersion(e, q.bases.Version(q.view.chain, &config, p.Ruling.KnownReach()))
+	return p, nil
 }
 
 // proposeRecord proposes what a record has. What no record shows stays as it was at the fence, unless the options give it.

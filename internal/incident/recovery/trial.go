@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/incident/baselist"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/preflight"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -59,7 +60,7 @@ func (t *trial) tryAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := t.asked.checkRoom(leastBytes(t.asked.ruling)); err != nil {
+	if err := t.tryRoom(); err != nil {
 		return err
 	}
 	if err := checkAddresses(t.view.chain.Addresses(), &next); err != nil {
@@ -78,6 +79,21 @@ func (t *trial) tryAll(ctx context.Context) error {
 		return err
 	}
 	return t.callRoll(ctx, &next)
+}
+
+// tryRoom goes by the largest record that could follow. Once writes are stopped, only the record itself may be refused.
+func (t *trial) tryRoom() error {
+	if t.view.fencedHere != 0 || t.view.isClosed {
+		return nil
+	}
+	p, err := t.asked.proposal(t.options, t.options.Reason)
+	if err == nil {
+		err = preflight.Try(t.view.chain, p, t.log)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was fenced, since %w", err)
+	}
+	return nil
 }
 
 const orFenceAnyway = "To stop an intruder's writes first, add --fence-anyway."

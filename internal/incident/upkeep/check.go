@@ -9,6 +9,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/incident/board"
+	"meridian.example/cadastre/internal/incident/preflight"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/internal/node/witness/cosign"
@@ -28,6 +30,16 @@ func (j *Job) check(next *trust.Config, report *operator.Report) error {
 		return fmt.Errorf("%s cannot read the log key %s: on every replica, put it in a file named by --log-key", report.Name, next.LogKey)
 	}
 	return nil
+}
+
+// try refuses a proposal that the trustees could not read, or whose record the nodes could not.
+func (j *Job) try(p *board.Proposal) error {
+	if j.proposes() {
+		if err := p.CheckReadable(); err != nil {
+			return err
+		}
+	}
+	return preflight.Try(j.Chain, p, j.Log)
 }
 
 // rulesToName returns the newest version of the rules if every replica knows it,

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/preflight"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/replica/operator"
@@ -75,7 +76,13 @@ func (j *Job) continueFrom(ctx context.Context, search *settle.Search, order *tr
 	if err := j.bases.Fill(j.Chain, record, s.Head.Tree, nil); err != nil {
 		return nil, err
 	}
-	return record, addEvidence(epoch, record, s, unsaved)
+	if err := addEvidence(epoch, record, s, unsaved); err != nil {
+		return nil, err
+	}
+	if err := preflight.CheckDraft(j.Chain, record); err != nil {
+		return nil, fmt.Errorf("%w. If nothing else helps, run cadastre recover", err)
+	}
+	return record, nil
 }
 
 // addEvidence gives a draft the unsigned lines by which a trustee checks its head.

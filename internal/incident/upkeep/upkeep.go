@@ -105,7 +105,7 @@ func Run(ctx context.Context, j Job) (*trust.Record, error) {
 		if err := j.keepDocuments(ctx, &record.Config); err != nil {
 			return nil, fmt.Errorf("writes stay stopped until the documents of the last entries are kept: %w", err)
 		}
-		if _, err := j.propose(ceremony.ReasonOf(record.Fence), record.Config, record.Version()); err != nil {
+		if _, err := j.propose(j.proposal(ceremony.ReasonOf(record.Fence), record.Config, record.Version())); err != nil {
 			return nil, err
 		}
 		if err := j.gather(record, recordFile); err != nil {
@@ -149,15 +149,24 @@ func (j *Job) gather(s trust.Statement, name string) error {
 	return j.Trustees.Gather(s, j.Chain, j.path(name), j.path(TrustFile))
 }
 
-// propose gives Propose all that the upkeep changes, and returns the fence for that. version is the next record's.
-func (j *Job) propose(reason string, next trust.Config, version int) (*trust.Fence, error) {
-	e := j.Chain.Current()
-	if j.Propose == nil || len(j.Trustees.AtHand) >= e.Config.TrusteeQuorum {
-		return e.Fence(reason), nil
-	}
-	p := board.Propose(trust.Upkeep, e, reason)
+// proposal is all that the upkeep changes. version is the next record's.
+func (j *Job) proposal(reason string, next trust.Config, version int) *board.Proposal {
+	p := board.Propose(trust.Upkeep, j.Chain.Current(), reason)
 	p.Config, p.DropBases = next, j.bases.Drop
-	p.SetVersion(e, version)
+	p.SetVersion(j.Chain.Current(), version)
+	return p
+}
+
+// proposes reports whether trustees are to be shown a proposal.
+func (j *Job) proposes() bool {
+	return j.Propose != nil && len(j.Trustees.AtHand) < j.Chain.Current().Config.TrusteeQuorum
+}
+
+// propose gives Propose the proposal, and returns the fence for that.
+func (j *Job) propose(p *board.Proposal) (*trust.Fence, error) {
+	if !j.proposes() {
+		return j.Chain.Current().Fence(p.Reason), nil
+	}
 	if err := j.Propose(p); err != nil {
 		return nil, err
 	}
@@ -261,7 +270,13 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 	if order != nil && order.Record == epoch.Digest {
 		reason = ceremony.ReasonOf(order)
 	}
-	want, err := j.propose(cmp.Or(j.Reason, reason), config, j.bases.Version(j.Chain, &config, checkpoint.MaxSize))
+	p := j.proposal(cmp.Or(j.Reason, reason), config, j.bases.Version(j.Chain, &config, checkpoint.MaxSize))
+	if !isFenced() {
+		if err := j.try(p); err != nil {
+			return nil, fmt.Errorf("nothing was fenced, since %w", err)
+		}
+	}
+	want, err := j.propose(p)
 	if err != nil {
 		return nil, err
 	}

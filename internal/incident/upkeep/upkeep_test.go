@@ -376,3 +376,15 @@ func TestAChangeoverThatLosesANodeAfterItsFenceIsNotCalledNeedless(t *testing.T)
 	witnesses[3].Stop()
 	fails("3 of the 4 cosigners")
 }
+
+func TestAnUpkeepThatWouldLeaveNoRoomForARecoveryFencesNothing(t *testing.T) {
+	testenv.Slow(t)
+	job, _ := keyRotation(t, rules.Version, operator.Report{LogKeys: []sig.PublicKey{newLogKey}})
+	job.Edit = func(c *trust.Config) {
+		c.LogKey, c.Replicas = newLogKey, []string{"https://replica.example/" + strings.Repeat("x", trust.MaxFileBytes/4)}
+	}
+	_, err := Run(t.Context(), job)
+	if _, noFence := os.Stat(job.path(fenceFile)); err == nil || noFence == nil || !strings.Contains(err.Error(), "kept for recoveries") {
+		t.Errorf("%.500v", err)
+	}
+}

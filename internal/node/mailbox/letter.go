@@ -12,7 +12,9 @@ import (
 const (
 	// MaxBody is the longest letter of a commander, in bytes, and MaxNote that of a trustee.
 	MaxBody = 8 << 20
-	MaxNote = 64 << 10
+	MaxNote = 2 << 20
+	// ShortNote is the longest letter of a trustee that the mirrors of releases up to 0.18.0 take.
+	ShortNote = 64 << 10
 
 	// maxInline is the longest body that comes with a listing, and so saves its reader a round trip.
 	maxInline  = 8 << 10

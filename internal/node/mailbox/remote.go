@@ -103,6 +103,10 @@ func (m *remote) call(ctx context.Context, method, target string, body []byte, l
 	switch resp.StatusCode {
 	case http.StatusForbidden:
 		return nil, fmt.Errorf("%w: %q", ErrRefused, bytes.TrimSpace(said))
+	case http.StatusBadRequest:
+		if m.pass.Role == Trustee && len(body) > ShortNote {
+			return nil, fmt.Errorf("%w, until that mirror is upgraded", ErrTooLarge)
+		}
 	case http.StatusGone:
 		return nil, ErrClosed
 	case http.StatusNotFound, http.StatusMethodNotAllowed:
