@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,22 +12,25 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/crypto/keyfile"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/store/backup"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 )
 
 func backupCommand() *cobra.Command {
-	var trustFile, keyFile, from, to string
+	var registry flagset.Client
+	var keyFile, from, to string
 	cmd := &cobra.Command{
 		Use: "backup", Short: "Make a signed backup of a running replica or mirror", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			chain, err := input.ReadTrust(trustFile)
+			chain, err := input.ReadTrust(registry.Trust)
 			if err != nil {
 				return err
 			}
@@ -35,6 +39,9 @@ func backupCommand() *cobra.Command {
 				return err
 			}
 			summary, err := backup.Make(cmd.Context(), from, to, chain, key)
+			if err == nil {
+				err = askRegistry(cmd, &registry, chain, summary)
+			}
 			if err != nil {
 				return err
 			}
@@ -42,7 +49,7 @@ func backupCommand() *cobra.Command {
 		},
 	}
 	f := cmd.Flags()
-	flagset.AddTrust(cmd, &trustFile)
+	registry.Add(cmd)
 	f.StringVar(&keyFile, "key", "", "the registrar's key `file` to sign with")
 	f.StringVar(&from, "from", "", "the node's data `directory`, or its URL if the key is one of its operators'")
 	f.StringVar(&to, "to", "", "a new `directory` for the backup")
@@ -69,7 +76,7 @@ func backupCheckCommand() *cobra.Command {
 			}
 			summary, err := backup.Check(cmd.Context(), args[0], chain, keys)
 			if err == nil {
-				err = askRegistry(cmd, &registry, summary, len(keys) > 0)
+				err = askRegistry(cmd, &registry, chain, summary)
 			}
 			if err != nil {
 				return err
@@ -78,31 +85,43 @@ func backupCheckCommand() *cobra.Command {
 		},
 	}
 	registry.Add(cmd)
-	cmd.Flags().StringArrayVar(&signers, "signer", nil, "a public `key` that may have signed it (default: the registrar's present keys)")
+	cmd.Flags().StringArrayVar(&signers, "signer", nil, "a public `key` that may have signed it (default: those of the present registrars and trustees)")
 	return cmd
 }
 
-// askRegistry finds out what neither a backup nor an old trust file can show: a later recovery, and that the signer,
-// unless it was named, is a registrar no longer. A backup is needed most when the registry is down, so then it only warns.
-func askRegistry(cmd *cobra.Command, registry *flagset.Client, s *backup.Summary, signerNamed bool) error {
+// askRegistry finds out what neither a backup nor an old trust file can show: a later recovery, and that the signer
+// is a registrar no longer. A backup is needed most when the registry is down, so then it only warns.
+func askRegistry(cmd *cobra.Command, registry *flagset.Client, chain *trust.Chain, s *backup.Summary) error {
 	var pool *state.Holder
 	c, err := registry.Open(cmd)
 	if err == nil {
 		defer c.Close()
 		pool, err = poolSince(cmd.Context(), c, s.Checkpoint)
-		latest := history.LatestRecovery(c.Chain(), c.Chain().Current().Number)
-		s.BeforeRecovery = s.BeforeRecovery || latest != nil && latest.Epoch > s.Checkpoint.Epoch
+		if s.NoteRecords(c.Chain()); pool != nil {
+			s.NotePool(c.Chain(), pool)
+		}
 	}
-	switch {
-	case !signerNamed && pool != nil && !backup.IsRegistrar(pool.Contacts, s.Signer):
-		return fmt.Errorf("the backup is signed by %s, which has since been removed as a registrar key; "+
-			"if you know that the backup is from before that, name the key with --signer", s.Signer)
-	case err != nil:
-		s.SignerUnconfirmed = !signerNamed
-		fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: the registry did not say whether a recovery, or the signer's removal, came after checkpoint %v: %v\n", s.Checkpoint, err)
+	if err == nil {
+		return nil
 	}
+	// A recovery may have moved the replicas from where the trust file has them.
+	witnesses := cosign.NewClient(nil)
+	defer witnesses.Close()
+	ctx, cancel := context.WithTimeout(cmd.Context(), cmp.Or(registry.Options.Timeout, witnessPatience))
+	defer cancel()
+	learnt, unheard := cosigners.Learn(ctx, witnesses, chain)
+	s.NoteRecords(learnt)
+	s.NoteSilence()
+	unknown := "the signer's removal"
+	if unheard != nil {
+		unknown = "a recovery, or the signer's removal,"
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: the registry did not say whether %s came after checkpoint %v: %v\n", unknown, s.Checkpoint, err)
 	return cmd.Context().Err()
 }
+
+// witnessPatience is how long the witnesses have to name their epoch.
+const witnessPatience = 15 * time.Second
 
 // oldestAnswer is the age past which a replica may be cut off, and not know of a removal.
 const oldestAnswer = 15 * time.Second
@@ -127,7 +146,14 @@ func poolSince(ctx context.Context, c *client.Client, since checkpoint.Number) (
 func printBackup(cmd *cobra.Command, verb, dir string, s *backup.Summary) error {
 	err := output.Print(cmd, s, func(w io.Writer) {
 		fmt.Fprintf(w, "%s %s: %d files, %.1f MB, signed by %s.\n", verb, dir, s.Files, float64(s.Bytes)/1e6, s.Signer)
-		fmt.Fprintf(w, "Every entry is in checkpoint %v, which is fully cosigned. Only an audit says whether they were authorized.\n", s.Checkpoint)
+		fmt.Fprintf(w, "Every entry is in checkpoint %v, which was fully cosigned at %s. Only an audit says whether they were authorized.\n",
+			s.Checkpoint, s.Cosigned.Format(time.RFC3339))
+		if s.SignerUnlisted {
+			fmt.Fprintf(w, "No record names its signer, so check it with --signer %s.\n", s.Signer)
+		}
+		if s.SignerDoubt != "" {
+			fmt.Fprintf(w, "WARNING: it is signed by a key which %s.\n", s.SignerDoubt)
+		}
 		if s.MissingVerdicts {
 			fmt.Fprintln(w, "WARNING: it lacks a recovery's verdicts, which no node that was asked had. Keep that recovery's certificate with it.")
 		}
@@ -147,6 +173,9 @@ func printBackup(cmd *cobra.Command, verb, dir string, s *backup.Summary) error 
 		return lackingBackup{"lacks documents; make another from a node that has them"}
 	case s.MissingVerdicts:
 		return lackingBackup{"lacks a recovery's verdicts; make another from a node that has them"}
+	case s.SignerDoubt != "":
+		return lackingBackup{fmt.Sprintf("is signed by %s, which %s; make another with a registrar's present key, "+
+			"or, if you know that this one is honest, check it with --signer", s.Signer, s.SignerDoubt)}
 	}
 	return nil
 }

@@ -129,7 +129,7 @@ func TestCheckRefusesARemovedRegistrarsBackupOfAnEarlierCopy(t *testing.T) {
 	s.JSON(0, check...)
 	site.Must(c.Submit(t.Context(), s.Draft(c, &entry.AddContact{Contact: entry.Contact{Key: successor.Public(), Roles: entry.AllRoles}, Holder: entry.Pool}, s.Registrar())))
 	site.Must(c.Submit(t.Context(), s.Draft(c, &entry.RemoveContact{Holder: entry.Pool, Key: s.Registrar().Public()}, successor)))
-	if text, status := s.Text(check...); status != 1 || !strings.Contains(text, "removed") {
+	if text, status := s.Text(check...); status != 4 || !strings.Contains(text, "removed") {
 		t.Errorf("status %d: %s", status, text)
 	}
 	s.JSON(0, append(check, "--signer", s.Registrar().Public().String())...)

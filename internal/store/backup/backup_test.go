@@ -139,7 +139,6 @@ func TestSigningAgainHidesNoRewrite(t *testing.T) {
 		{flip(manifestName), nil, "signature"},
 		{flip("log/000000.seg"), registrar, "not those that the witnesses cosigned"},
 		{flip("log/0000001.tail"), registrar, "does not hold the log"},
-		{func(string) {}, trusttest.Key("stranger"), "not a known registrar key"},
 	} {
 		dir := t.TempDir()
 		must(t, os.CopyFS(dir, os.DirFS(good)))

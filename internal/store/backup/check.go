@@ -11,16 +11,14 @@ import (
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/segment"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
 // Check reads the whole backup in dir, and writes nothing. It checks the
 // manifest, that the checkpoint is fully cosigned, and that every entry hashes
-// into it. The signer must be one of signers or, if there are none, a registrar
-// key in the latest founding or recovery record, of the trust file or the backup,
-// as the pool's own changes in the backup leave them.
+// into it. The summary doubts a signer who is not one of signers or, if there are none, a trustee, an operator or
+// a registrar by the latest records of the trust file or the backup, as the pool's own changes in the backup leave them.
 func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.PublicKey) (*Summary, error) {
 	summary, err := checkManifest(ctx, dir)
 	if err != nil {
@@ -54,34 +52,15 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 		documents.lacks(slices.DeleteFunc(needed, func(k document.Key) bool { return found[k] }))
 		return err
 	})
-	if err == nil {
-		if err := checkSigner(summary.Signer, signers, pool); err != nil {
-			return nil, fmt.Errorf("%s: %w", dir, err)
-		}
-		if err := archive.CheckSeed(dir, chain); err != nil {
-			return nil, fmt.Errorf("no replica could start from %s: %w", dir, err)
-		}
+	if err != nil {
+		return nil, err
 	}
-	summary.Checkpoint = held.Checkpoint.Number
-	summary.MissingDocuments = int64(len(documents.missing(c.Log)))
-	summary.MissingVerdicts = lacksVerdicts(dir, held.Chain)
-	summary.BeforeRecovery = held.Latest.Current().Context != held.Chain.Current().Context
-	return summary, err
-}
-
-func checkSigner(key sig.PublicKey, named []sig.PublicKey, pool *registrars) error {
-	if slices.Contains(named, key) {
-		return nil
+	if err := archive.CheckSeed(dir, chain); err != nil {
+		return nil, fmt.Errorf("no replica could start from %s: %w", dir, err)
 	}
-	for _, r := range pool.chain.Records(0) {
-		if slices.ContainsFunc(r.Ruling.Stolen, func(theft rules.Theft) bool { return theft.Key == key }) {
-			return fmt.Errorf("it is signed by %s, which the recovery to epoch %d ruled stolen; if you know that the backup is honest, name that key with --signer", key, r.Epoch)
-		}
-	}
-	if len(named) > 0 || !pool.has(key) {
-		return fmt.Errorf("it is signed by %s, which is not a known registrar key; if you trust it, name it with --signer", key)
-	}
-	return nil
+	summary.describe(dir, held, len(documents.missing(c.Log)))
+	summary.judgeSigner(signers, pool)
+	return summary, nil
 }
 
 // checkSegment hashes the entries in the range of segment n, shows them to visit, and returns the

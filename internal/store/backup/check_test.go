@@ -33,7 +33,7 @@ func TestCheckRefusesAHoleThatNobodyGaveUp(t *testing.T) {
 	}
 }
 
-func TestCheckRefusesARegistrarThatALaterRecoveryReplaced(t *testing.T) {
+func TestCheckDoubtsARegistrarThatALaterRecoveryReplaced(t *testing.T) {
 	t.Parallel()
 	a, chain := live(t)
 	dir := filepath.Join(t.TempDir(), "backup")
@@ -46,10 +46,11 @@ func TestCheckRefusesARegistrarThatALaterRecoveryReplaced(t *testing.T) {
 		record.Ruling.Stolen = stolen
 		record.Pool.Contacts = []entry.Contact{{Key: trusttest.Key("next registrar").Public(), Roles: entry.AllRoles}}
 		later := trusttest.Extend(t, chain, record)
-		if _, err := Check(t.Context(), dir, later, nil); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
+		if s, err := Check(t.Context(), dir, later, nil); err != nil || !s.BeforeRecovery || !strings.Contains(s.SignerDoubt, want) {
+			t.Errorf("got %+v, %v, want %q", s, err, want)
 		}
-		_, err := Check(t.Context(), dir, later, []sig.PublicKey{registrar.Public()})
-		must(t, err)
+		if s, err := Check(t.Context(), dir, later, []sig.PublicKey{registrar.Public()}); err != nil || s.SignerDoubt != "" {
+			t.Errorf("with the signer named: %+v, %v", s, err)
+		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/document"
@@ -19,22 +18,6 @@ import (
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
-
-// A Summary describes a backup that was made or checked.
-type Summary struct {
-	Checkpoint checkpoint.Number `json:"checkpoint"`
-	Signer     sig.PublicKey     `json:"signer"`
-	Files      int               `json:"files"`
-	Bytes      int64             `json:"bytes"`
-	// MissingDocuments are named by the log and not held, although it neither erases them nor quarantines their entries.
-	MissingDocuments int64 `json:"missing_documents"`
-	// MissingVerdicts is set if it lacks the list of what the latest recovery quarantined.
-	MissingVerdicts bool `json:"missing_verdicts"`
-	// BeforeRecovery is set if a recovery is known to have closed its epoch, so that it starts no replica.
-	BeforeRecovery bool `json:"before_recovery"`
-	// SignerUnconfirmed is set if a check could not ask the registry whether the signer is a registrar still.
-	SignerUnconfirmed bool `json:"signer_unconfirmed,omitempty"`
-}
 
 // Make copies the archive at from, a directory or a node's URL, into the new
 // directory to. It checks every entry on the way, and shares no storage with
@@ -95,7 +78,8 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err := copyVerdicts(ctx, from, to, held.Chain); err != nil {
 		return nil, err
 	}
-	held, missing, err := fillPastErasures(ctx, from, to, key, held)
+	pool := &registrars{chain: held.Latest}
+	held, missing, err := fillPastErasures(ctx, from, to, key, held, pool)
 	if err != nil {
 		return nil, fmt.Errorf("copying %s: %w", from, err)
 	}
@@ -103,10 +87,9 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err != nil {
 		return nil, err
 	}
-	summary.Checkpoint = held.Checkpoint.Number
-	summary.MissingDocuments = int64(len(missing))
-	summary.MissingVerdicts = lacksVerdicts(to, held.Chain)
-	summary.BeforeRecovery = held.Latest.Current().Context != held.Chain.Current().Context
+	summary.describe(to, held, len(missing))
+	summary.SignerUnlisted = archive.IsURL(from) && !pool.knows(key.Public())
+	summary.judgeSigner(nil, pool)
 	return summary, nil
 }
 
@@ -123,11 +106,11 @@ func openSource(ctx context.Context, chain *trust.Chain, from string, key *sig.P
 const maxStreams = 8
 
 // fillPastErasures fills the seed in to, and returns where the backup ends and which documents it lacks.
-func fillPastErasures(ctx context.Context, from, to string, key *sig.PrivateKey, held *archive.Proven) (*archive.Proven, []document.Key, error) {
+func fillPastErasures(ctx context.Context, from, to string, key *sig.PrivateKey, held *archive.Proven, pool *registrars) (*archive.Proven, []document.Key, error) {
 	documents := newTally(to, held.Chain)
 	var filled uint64
 	for extensions := 0; ; extensions++ {
-		missing, err := fill(ctx, from, to, key, held, filled/segment.Size, documents)
+		missing, err := fill(ctx, from, to, key, held, filled/segment.Size, documents, pool)
 		if err != nil || len(missing) == 0 || extensions == maxExtensions {
 			return held, missing, err
 		}
@@ -141,7 +124,7 @@ func fillPastErasures(ctx context.Context, from, to string, key *sig.PrivateKey,
 }
 
 // fill brings the archive in to up to held, and fetches and checks its segments from number first on.
-func fill(ctx context.Context, from, to string, key *sig.PrivateKey, held *archive.Proven, first uint64, documents *tally) (missing []document.Key, err error) {
+func fill(ctx context.Context, from, to string, key *sig.PrivateKey, held *archive.Proven, first uint64, documents *tally, pool *registrars) (missing []document.Key, err error) {
 	quiet := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	var unread atomic.Pointer[error]
 	a, err := archive.Open(to, archive.Options{
@@ -163,7 +146,10 @@ func fill(ctx context.Context, from, to string, key *sig.PrivateKey, held *archi
 		atOnce = min(atOnce, maxStreams)
 	}
 	err = eachSegment(ctx, first, a.Log.Size(), atOnce, func(ctx context.Context, n uint64) error {
-		keys, err := a.CheckShowing(ctx, n, documents.read)
+		keys, err := a.CheckShowing(ctx, n, func(first uint64, entries [][]byte) {
+			documents.read(first, entries)
+			pool.read(first, entries)
+		})
 		documents.lacks(keys)
 		if err != nil {
 			return err

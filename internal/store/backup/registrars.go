@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -17,7 +18,7 @@ import (
 type registrars struct {
 	chain *trust.Chain
 	mu    sync.Mutex
-	steps []keyring.Step
+	steps map[uint64]keyring.Step // by index, since a backup that grows reads its last segment again
 }
 
 // read takes entries in any order. A recovery replaces the contacts, so changes of earlier contexts do not count.
@@ -33,15 +34,21 @@ func (r *registrars) read(first uint64, entries [][]byte) {
 		change, _ = entry.ParseChange(slices.Clone(logged)) // the step outlives the read's buffer
 		step := keyring.Step{Index: first + uint64(i), ID: change.ID(), Change: change, Signers: signers.Of(change)}
 		r.mu.Lock()
-		r.steps = append(r.steps, step)
+		if r.steps == nil {
+			r.steps = map[uint64]keyring.Step{}
+		}
+		r.steps[step.Index] = step
 		r.mu.Unlock()
 	}
 }
 
 // has reports whether key is a registrar's after all that was read.
 func (r *registrars) has(key sig.PublicKey) bool {
-	return IsRegistrar(keyring.Before(math.MaxUint64, entry.Pool, r.chain.Effects(), r.steps).Holder().Contacts, key)
+	return IsRegistrar(keyring.Before(math.MaxUint64, entry.Pool, r.chain.Effects(), slices.Collect(maps.Values(r.steps))).Holder().Contacts, key)
 }
+
+// knows reports whether key is a registrar's, or holds an office that lets it copy a node.
+func (r *registrars) knows(key sig.PublicKey) bool { return r.has(key) || isOfficer(r.chain, key) }
 
 // IsRegistrar reports whether key has the transfer role among the pool's contacts.
 func IsRegistrar(contacts []state.Contact, key sig.PublicKey) bool {

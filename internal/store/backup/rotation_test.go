@@ -44,10 +44,12 @@ func TestCheckFollowsTheRegistrarsOwnChangesOfKey(t *testing.T) {
 	must(t, errors.Join(a.Log.Append(entries), a.Log.Seal(), a.PutRecord(1, e.Record.Marshal()), a.PutCheckpoint(note.Bytes())))
 	for key, passes := range map[*sig.PrivateKey]bool{registrar: false, next: true, intruder: false, editor: false} {
 		dir := filepath.Join(t.TempDir(), "backup")
-		_, err := Make(t.Context(), a.Dir, dir, chain, key)
+		made, err := Make(t.Context(), a.Dir, dir, chain, key)
 		must(t, err)
-		if _, err := Check(t.Context(), dir, chain, nil); (err == nil) != passes {
-			t.Errorf("the backup by %s should pass: %t; got %v", key.Public(), passes, err)
+		checked, err := Check(t.Context(), dir, chain, nil)
+		must(t, err)
+		if *made != *checked || (checked.SignerDoubt == "") != passes {
+			t.Errorf("the backup by %s should pass: %t; got %+v and %+v", key.Public(), passes, made, checked)
 		}
 	}
 }
