@@ -356,3 +356,20 @@ func TestABranchInAHoleIsNoCut(t *testing.T) {
 		t.Errorf("a cut at that branch gives %v", err)
 	}
 }
+
+// A disk is a source that is a copy of the log, as a receipt is not.
+type disk struct{ *stitch.Sparse }
+
+func TestABackupThatLacksAnEntryOfItsLastTileIsStillACut(t *testing.T) {
+	backup := founding.grow("true", 3)
+	later := backup.grow("true", 11)
+	damaged := stitch.NewSparse("backup")
+	damaged.AddEntries(0, backup[:4]...)
+	damaged.AddHash(stitch.Span{First: 4, End: 5}, backup[4:5].tree().Root)
+	damaged.AddEntries(5, backup[5:]...)
+	ev := evidence().answer(25, later.grow("true", 5)).cosign(backup, names(0, 25)).cosign(later, names(0, 25)).mirrors(founding)
+	ev.MayGiveUp = true
+	if cuts := Cuts(*ev, stitch.NewPool(t.Context(), disk{damaged}, receiptFor(later))); !slices.Contains(cuts, Cut{Tree: backup.tree()}) {
+		t.Errorf("the cuts are %v, want the backup's among them", cuts)
+	}
+}

@@ -81,10 +81,10 @@ func (q *Search) unrelievedMirrors(heard cosigners.Heard) []trust.Cosigner {
 }
 
 // openCopies opens a pass's locations. It comes after the cosigners have spoken, so that live copies cover their word.
-func (q *Search) openCopies(ctx context.Context, heard cosigners.Heard, p pass) *provenlog.Copies {
+func (q *Search) openCopies(ctx context.Context, heard cosigners.Heard, p pass, blanks merkle.Holes) *provenlog.Copies {
 	locations, silent := q.locations(heard, p)
 	sources := q.Sources
-	sources.Locations, sources.Patient = locations, p.patient
+	sources.Locations, sources.Patient, sources.Blanks = locations, p.patient, blanks
 	if q.Dir != "" && sources.OwnCopy == "" {
 		sources.OwnCopy = filepath.Join(q.Dir, workdir.CopyDir)
 	}
@@ -140,7 +140,7 @@ func (q *Search) AwaitSlowSources(ctx context.Context, s *Standing) bool {
 		return false
 	}
 	q.Log.Printf("something is in none of the sources that answered promptly: waiting for the others")
-	copies := q.openCopies(ctx, s.Heard, patientPass)
+	copies := q.openCopies(ctx, s.Heard, patientPass, s.Copies.Given.Blanks)
 	if len(copies.Unopened) >= len(s.Copies.Unopened) {
 		return false
 	}
@@ -161,7 +161,7 @@ func (q *Search) ReopenAfterOutage(ctx context.Context, s *Standing, holes merkl
 	}) {
 		return false
 	}
-	copies := q.openCopies(ctx, s.Heard, pass{patient: s.Copies.Given.Patient})
+	copies := q.openCopies(ctx, s.Heard, pass{patient: s.Copies.Given.Patient}, s.Copies.Given.Blanks)
 	tree := copies.Pool.Prove(s.Head.Tree.Size(), s.Head.Tree.Root(), stitch.Quick)
 	if tree == nil || len(copies.Unopened) > len(s.Copies.Unopened) {
 		return false
