@@ -14,7 +14,7 @@ import (
 )
 
 // CheckMargin refuses a config in which two members are really one, so that fewer may
-// fail or lie than its quorums say. It is for those who draft or sign a record: signed records
+// fail or lie than its quorums say, or that has too many stock witnesses. It is for those who draft or sign a record: signed records
 // need not pass it. Pairs that now has already are let through, and now is nil at a founding.
 func (c *Config) CheckMargin(now *Config) error {
 	had := map[seat]bool{}
@@ -31,7 +31,21 @@ func (c *Config) CheckMargin(now *Config) error {
 		}
 		taken[s.identity] = s
 	}
-	return nil
+	return c.checkStockMargin(now)
+}
+
+// checkStockMargin keeps a recovery possible while 3 in 10 witnesses are offline. Stock ones would keep writes
+// going then, an intruder's too, and cannot answer the fence. A roster may keep as many as it has, unless its margin shrinks.
+func (c *Config) checkStockMargin(now *Config) error {
+	g := c.Witnesses
+	offline := len(g.Members) * 3 / 10
+	most := max(0, len(g.Members)-g.Quorum-offline)
+	spare := func(g Group) int { return len(g.Members) - g.stock() - g.Quorum }
+	if g.stock() <= most || now != nil && g.stock() <= now.Witnesses.stock() && spare(g) >= spare(now.Witnesses) {
+		return nil
+	}
+	return fmt.Errorf("%d of the %d witnesses are stock, so with %d others offline writes could go on and no recovery could stop them: list at most %d stock ones",
+		g.stock(), len(g.Members), offline, most)
 }
 
 // CheckRegistrars refuses a registrar's key that shares its secret with another of them, or with a

@@ -105,3 +105,26 @@ func TestTheNegativeOfABarredKeyIsBarred(t *testing.T) {
 		t.Error("the old registrar's negative passes for a new key")
 	}
 }
+
+func TestANewRosterLeavesARecoveryPossibleWithTwelveOfFortyOffline(t *testing.T) {
+	withStock := func(n int) *trust.Record {
+		founding := tt.Founding(40, 25, 3)
+		for i := range n {
+			founding.Config.Witnesses.Members[i].Stock = true
+		}
+		return founding
+	}
+	plain, older := tt.Found(t, withStock(0)), tt.Found(t, withStock(5))
+	for stock := range 7 {
+		next := &withStock(stock).Config
+		canAnswer := 40-stock-12 >= 25
+		for _, err := range []error{next.CheckMargin(nil), plain.CheckNextConfig(next, entry.Setup{}, rules.Ruling{})} {
+			if (err == nil) != canAnswer || err != nil && !strings.Contains(err.Error(), "at most 3 stock") {
+				t.Errorf("%d stock witnesses: %v", stock, err)
+			}
+		}
+		if err := older.CheckNextConfig(next, entry.Setup{}, rules.Ruling{}); (err == nil) != (stock <= 5) {
+			t.Errorf("%d stock witnesses after 5: %v", stock, err)
+		}
+	}
+}

@@ -165,3 +165,37 @@ func (c *Console) IsPerson() bool {
 	_, is := c.keyboard.(terminalKeys)
 	return is
 }
+
+// A Listener takes one line that a person types unasked, and holds up no output. Close it before the next question.
+type Listener struct {
+	line <-chan string
+	stop func()
+}
+
+// Listen returns nil unless a terminal can be read.
+func (c *Console) Listen() *Listener {
+	if !c.IsPerson() {
+		return nil
+	}
+	line, stop, err := c.keyboard.nextLine()
+	if err != nil { // the next question reports it
+		return nil
+	}
+	return &Listener{line, stop}
+}
+
+// Lines is as Question.Answer. It is nil for a listener that is nil or closed.
+func (l *Listener) Lines() <-chan string {
+	if l == nil {
+		return nil
+	}
+	return l.line
+}
+
+// Close does nothing to nil.
+func (l *Listener) Close() {
+	if l != nil {
+		l.stop()
+		l.line = nil
+	}
+}

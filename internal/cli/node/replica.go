@@ -56,6 +56,7 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 					return err
 				}
 			}
+			f.passOverLostSeed(cmd.Context(), &cfg)
 			if cfg.SeedState == nil && cfg.Seed != "" && len(archive.ReadRecords(cfg.Seed)) > len(archive.ReadRecords(cfg.Dir)) {
 				// The archive is about to be seeded, which the load need not wait for.
 				cfg.SeedState = delivery.Load(cfg.Seed)

@@ -19,9 +19,11 @@ import (
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/attendance"
+	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/publishing"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/sitting"
+	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -112,9 +114,9 @@ func (f *attendFlags) attend(cmd *cobra.Command, s *session, later *trust.Chain)
 	if s.notes, err = s.desk.Notes(); err != nil {
 		s.warn("what you were shown before is forgotten, since %v", err)
 	}
-	if n := s.notes; n.Epoch+1 == a.Chain.Current().Number && n.Epoch > 0 && !n.Finished && !a.Closed && time.Since(n.Time) < resumesWithin {
-		a.Chain = a.Chain.UpTo(n.Epoch)
-	} else if n.Epoch != a.Chain.Current().Number {
+	if s.isResumed = !a.Closed && f.hasPartLeft(s, a.Chain) && !isCalled(ctx, a.Chain, s.key); s.isResumed {
+		a.Chain = a.Chain.UpTo(s.notes.Epoch)
+	} else if s.notes.Epoch != a.Chain.Current().Number {
 		s.notes = attendance.Notes{}
 	}
 	s.chain, s.beganFenced, s.client = a.Chain, a.Closed, a.Client
@@ -126,6 +128,31 @@ func (f *attendFlags) attend(cmd *cobra.Command, s *session, later *trust.Chain)
 	s.checker = newChecker(cmd, &f.checkFlags)
 	s.begin()
 	return s.run(ctx)
+}
+
+// hasPartLeft reports whether a run was lately killed after it had signed a record for the chain's newest epoch. It may have yet to vouch.
+func (f *attendFlags) hasPartLeft(s *session, chain *trust.Chain) bool {
+	n := s.notes
+	if n.Epoch == 0 || n.Epoch+1 != chain.Current().Number || n.Finished || time.Since(n.Time) > resumesWithin {
+		return false
+	}
+	me, err := f.whoAmI(chain.Epoch(n.Epoch), s.key)
+	papers, _ := s.desk.Read(chain.Epoch(n.Epoch), me.Key) // the session reports what is passed over
+	return err == nil && papers.MyRecord() != nil
+}
+
+// isCalled reports whether the newest epoch's mailbox is seen to have a proposal. An offline key, which is nil, has no pass for it yet.
+func isCalled(ctx context.Context, chain *trust.Chain, key *sig.PrivateKey) bool {
+	if key == nil {
+		return false
+	}
+	box, err := mailbox.Open(chain, mailbox.Trustee, key)
+	if err != nil {
+		return false
+	}
+	defer box.Close()
+	view, _ := box.Read(ctx) // which has the letters that could be read
+	return len(board.Read(chain, view.Letters).Calls) > 0
 }
 
 func (f *attendFlags) whoAmI(e *trust.Epoch, key *sig.PrivateKey) (trust.Trustee, error) {
@@ -203,5 +230,8 @@ func (s *session) finish(cmd *cobra.Command, next *trust.Chain) error {
 	result := map[string]any{"epoch": record.Epoch, "kind": record.Kind, "signers": signers, "signed": isMine}
 	return output.Print(cmd, result, func(w io.Writer) {
 		fmt.Fprintf(w, "Epoch %d is open. Its %s record was signed by %s. Your part is done.\n", record.Epoch, record.Kind, strings.Join(signers, ", "))
+		if s.isResumed {
+			fmt.Fprintln(w, "If you were called for a later incident, run this again.")
+		}
 	})
 }

@@ -53,7 +53,32 @@ func (s *session) answers() <-chan string {
 	return s.question.Answer
 }
 
+// listen has the words of another draft taken at any time, or not.
+func (s *session) listen(isWanted bool) {
+	if !isWanted {
+		s.listener.Close()
+		s.listener = nil
+	} else if s.listener == nil {
+		s.listener = s.console.Listen()
+	}
+}
+
+// takeWords is for a line that answers no question, and so can only name a draft.
+func (s *session) takeWords(line string, isLine bool) {
+	if !isLine { // The listener stays, and is silent, or each step would find the input ended again.
+		s.listener.Close()
+		return
+	}
+	s.listen(false)
+	if s.choice.Typed = line; line != "" && !s.name(s.offers.All(s.choice.Drafter)) {
+		s.say("No draft has those words yet.")
+	}
+	s.waiting = ""
+}
+
+// closeQuestion ends any listening too, since only one may read the keyboard.
 func (s *session) closeQuestion() {
+	s.listen(false)
 	if s.question != nil {
 		s.question.Close()
 		s.question = nil
@@ -94,6 +119,7 @@ func (s *session) ask(action attendance.Action, o *attendance.Offer, all []*atte
 }
 
 func (s *session) show(q *question, screen string) (err error) {
+	s.listen(false)
 	if q.Question, err = s.console.Ask(screen, q.line); err == nil {
 		s.question = q
 	}

@@ -195,10 +195,14 @@ func (s *session) whichScreen(all []*attendance.Offer) string {
 	return fmt.Sprintf("%s:\n%s\nAn operator's key may be stolen. Ask the commander, by voice, which draft is theirs.\n", lead, strings.Join(lines, "\n"))
 }
 
-const passedOver = "Another draft is passed over: if the commander turns to that, restart this command."
+// A script's lines are meant for the questions, so only a person can type words unasked.
+const (
+	passedOver           = "Another draft is passed over: if the commander turns to that, restart this command."
+	passedOverAtTerminal = "Another draft is passed over: if the commander turns to that, type its words."
+)
 
 // sayWaiting says what the session waits for, if that is news.
-func (s *session) sayWaiting(action attendance.Action, o *attendance.Offer, drafts []attendance.Draft) {
+func (s *session) sayWaiting(action attendance.Action, o *attendance.Offer, hasOther bool) {
 	var line string
 	switch action {
 	case attendance.AwaitProposal:
@@ -216,7 +220,9 @@ func (s *session) sayWaiting(action attendance.Action, o *attendance.Offer, draf
 	default:
 		return
 	}
-	if slices.ContainsFunc(drafts, func(d attendance.Draft) bool { return d.PassedOver && !d.Refused && d.Words != o.Words() }) {
+	if s.listener != nil {
+		line += " " + passedOverAtTerminal
+	} else if hasOther {
 		line += " " + passedOver
 	}
 	if line != s.waiting {

@@ -42,9 +42,11 @@ type session struct {
 	chain   *trust.Chain
 	// beganFenced says that its newest epoch was closed already when the session began.
 	beganFenced bool
-	client      *cosign.Client
-	checker     *checker
-	me          trust.Trustee
+	// isResumed says that the epoch had its successor already, and that the session only ends an earlier run's part.
+	isResumed bool
+	client    *cosign.Client
+	checker   *checker
+	me        trust.Trustee
 	// key is nil if it is offline.
 	key     *sig.PrivateKey
 	signing signingFlags
@@ -62,6 +64,8 @@ type session struct {
 
 	choice   attendance.Choice
 	question *question
+	// listener takes a draft's words while nothing is asked, or is nil.
+	listener *console.Listener
 	// signatures has all of the trustee's, and refusal is the last no, of the person or the check.
 	signatures, refusal board.Reply
 	signedRecord        *trust.Record
@@ -115,6 +119,8 @@ func (s *session) run(ctx context.Context) (next *trust.Chain, err error) {
 			s.takeVerdict(v)
 		case line, isLine := <-s.answers():
 			err = s.takeAnswer(line, isLine)
+		case line, isLine := <-s.listener.Lines():
+			s.takeWords(line, isLine)
 		case <-again.C:
 		case <-look.C:
 			if !s.readDesk(ctx) {
@@ -257,7 +263,9 @@ func (s *session) step(ctx context.Context) error {
 	s.work(ctx, o)
 	s.mail.Set(s.reply(o))
 	if !step.Action.Asks() {
-		s.sayWaiting(step.Action, o, facts.Drafts)
+		hasOther := slices.ContainsFunc(facts.Drafts, func(d attendance.Draft) bool { return d.PassedOver && !d.Refused && d.Words != o.Words() })
+		s.listen(hasOther)
+		s.sayWaiting(step.Action, o, hasOther)
 	} else if s.question == nil {
 		return s.ask(step.Action, o, offers)
 	}
@@ -265,6 +273,13 @@ func (s *session) step(ctx context.Context) error {
 }
 
 func (s *session) standingOf(o *attendance.Offer) attendance.Draft {
+	status := s.offers.Status(o, time.Now())
+	willing := slices.DeleteFunc(slices.Clone(status.Trustees), func(t board.Trustee) bool { return !t.Ready && !t.Signed && t.Name != s.me.Name })
+	for _, t := range willing {
+		if t.Name != s.me.Name {
+			s.choice.NoteFollower(o, t.Name)
+		}
+	}
 	d := s.choice.Draft(o)
 	if o.Fault != nil && !d.Refused {
 		// It is not remembered, since a whole copy of the same record may follow.
@@ -278,8 +293,6 @@ func (s *session) standingOf(o *attendance.Offer) attendance.Draft {
 	}
 	d.Ready, d.Right = s.isReady(o), s.isRight(o)
 	if !d.HasRecord && !d.Refused {
-		status := s.offers.Status(o, time.Now())
-		willing := slices.DeleteFunc(slices.Clone(status.Trustees), func(t board.Trustee) bool { return !t.Ready && !t.Signed && t.Name != s.me.Name })
 		d.Fenced, d.QuorumReady = !status.AwaitsFence(), len(willing) >= status.Quorum
 	}
 	return d

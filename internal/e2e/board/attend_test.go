@@ -288,3 +288,33 @@ func TestTheFirstScreenShowsAForgeryInARoundWhoseNoteNoMirrorWasSent(t *testing.
 	commander.hand("audit/fence", trustee, "mine/fence")
 	s.Expect(trustee.attend().await(fenceQuestion), "Undone: 1 proven forgery")
 }
+
+func TestTrusteesWhoLeftOneIncidentEarlyAreAskedInTheNext(t *testing.T) {
+	s := newScene(t)
+	commander, signer, spare := s.operator(), s.trustee(0), s.trustee(3)
+	attending, leaving := []*program{signer.attend(), s.trustee(1).attend(), s.trustee(2).attend()}, spare.attend()
+	recovering := commander.start(recoverArgs("--wait")...)
+	words := recovering.words()
+	leaving.asks(fenceQuestion, words)
+	leaving.kill()
+	for _, r := range attending {
+		r.signs(fenceQuestion, words)
+	}
+	words = recovering.words()
+	for i, r := range attending {
+		if r.signs(recordQuestion, words); i == 0 {
+			for len(commander.status().Signed()) == 0 {
+				s.pause()
+			}
+			r.kill()
+		}
+	}
+	recovering.exits(0)
+
+	early := spare.attend()
+	s.Expect(early.await("is OVER"), "in epoch 2")
+	next := s.trustee(4).start(recoverArgs("--wait", "--fence-anyway")...)
+	words = next.words()
+	early.asks(fenceQuestion, words)
+	signer.attend().asks(fenceQuestion, words)
+}

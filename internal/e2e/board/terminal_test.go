@@ -122,3 +122,33 @@ func TestAPersonAtATerminalSignsThroughAnAgent(t *testing.T) {
 	s.Expect(recovering.exits(0), "change submit")
 	s.Expect(a.exits(0), "Epoch 2 is open")
 }
+
+func TestTrusteesTurnToADraftThatTheyPassedOver(t *testing.T) {
+	s := newScene(t)
+	dying := s.operator().start(recoverArgs("--wait", "--reason", "first")...)
+	first := dying.words()
+	recovering := s.trustee(4).start(recoverArgs("--wait", "--reason", "second")...)
+	second := recovering.words()
+	person, _ := s.trustee(0).attendAtTerminal("")
+	script := s.trustee(1).attend()
+	for _, r := range []*program{person, script} {
+		r.await("Type the words that")
+		r.names(first)
+		r.await("Another draft is passed over")
+	}
+	dying.kill()
+
+	person.say("yes")
+	person.await("No draft has those words")
+	person.await("Another draft is passed over")
+	person.names(second)
+	script.await(whichQuestion) // since a colleague has turned to the other
+	script.names(second)
+	late := s.trustee(2).attend()
+	late.await(whichQuestion)
+	late.names(second)
+	for _, r := range []*program{person, script, late} {
+		r.signs(`Sign the fence\?`, second)
+	}
+	recovering.await("Epoch 1 is fenced|fencing epoch 1")
+}

@@ -2,6 +2,7 @@ package incidents
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"os"
 	"testing"
@@ -9,8 +10,22 @@ import (
 
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/cli/command"
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/sig"
 )
+
+func awaitListening(s *site.Site, replica *cluster.Node) {
+	for {
+		if conn, err := net.Dial("tcp", replica.Peer); err == nil {
+			s.Check(conn.Close())
+			return
+		}
+		if !s.Running(replica) || !sleep.For(s.Context(), 20*time.Millisecond) {
+			s.Fatal("the replica does not wait:", replica.LogTail())
+		}
+	}
+}
 
 func TestAReplicaThatMissedItsSeedGetsItFromASecondRunAndKeepsIt(t *testing.T) {
 	s := breakIn(t)
@@ -26,15 +41,7 @@ func TestAReplicaThatMissedItsSeedGetsItFromASecondRunAndKeepsIt(t *testing.T) {
 	}
 
 	s.Check(s.Start(s.Context(), s.Replicas...))
-	for {
-		if conn, err := net.Dial("tcp", replica.Peer); err == nil {
-			s.Check(conn.Close())
-			break
-		}
-		if !s.Running(replica) || !sleep.For(s.Context(), 20*time.Millisecond) {
-			t.Fatal("the replica does not wait:", replica.LogTail())
-		}
-	}
+	awaitListening(s.Site, replica)
 	if missed(0) {
 		t.Fatal("the second run did not deliver the seed")
 	}
@@ -51,5 +58,25 @@ func TestAReplicaThatMissedItsSeedGetsItFromASecondRunAndKeepsIt(t *testing.T) {
 	s.Check(s.WaitServing(s.Context()))
 	if answer := must(s.Client().Find(s.Context(), "203.0.113.0/24")); answer.Holder == nil {
 		t.Error("the saved change is gone")
+	}
+}
+
+func TestAReplicaWhoseSeedWentWithItsDiskCatchesUpFromItsPeers(t *testing.T) {
+	t.Parallel()
+	s := site.FoundWith(t, cluster.Options{Replicas: 3, Witnesses: 4, Quorum: 3, Mirrors: 3})
+	s.Check(s.ReplaceWithWaitingReplicas(s.Context(), "", s.NewLogKey))
+	var flags []string
+	for _, replica := range s.Replicas {
+		awaitListening(s, replica)
+		flags = append(flags, "--deliver", must(sig.ReadKeyFile(replica.Key)).Public().String()+"@"+replica.Peer)
+	}
+	s.Recover(0, flags...)
+	s.Check(s.WaitServing(s.Context()))
+	for _, awaits := range []bool{true, false} {
+		replica := s.Replicas[2]
+		s.Check(errors.Join(s.Kill(replica), os.RemoveAll(replica.Seed), os.RemoveAll(replica.Dir)))
+		replica.Await = awaits
+		s.Check(s.Start(s.Context(), replica))
+		s.Check(s.WaitServing(s.Context()))
 	}
 }

@@ -20,11 +20,18 @@ type Choice struct {
 
 	heard      string
 	passedOver []trust.Hash
+	followers  map[follower]bool
+}
+
+// A follower is a colleague who has been seen to be ready for an offer, or to have signed it.
+type follower struct {
+	offer trust.Hash
+	name  string
 }
 
 // NewChoice goes on from the fence that an earlier run showed, or from nil. A no is not carried on, so a restart asks again.
 func NewChoice(shown *Shown) Choice {
-	c := Choice{Agreed: map[trust.Hash]bool{}, Refused: map[trust.Hash]bool{}}
+	c := Choice{Agreed: map[trust.Hash]bool{}, Refused: map[trust.Hash]bool{}, followers: map[follower]bool{}}
 	if shown != nil && shown.Agreed && shown.Proposal != nil {
 		c.heard, c.Drafter = shown.Proposal.Words(), shown.Proposal.Drafter
 	}
@@ -43,6 +50,15 @@ func (c *Choice) Name(all []*Offer) bool {
 		c.passedOver = append(c.passedOver, other.ID)
 	}
 	return true
+}
+
+// NoteFollower makes an offer that was passed over count as new again, the first time that a colleague turns to it.
+// The commander may have done so too. A colleague's stolen key can thus bring the question back only once.
+func (c *Choice) NoteFollower(o *Offer, name string) {
+	if f := (follower{o.ID, name}); !c.followers[f] {
+		c.followers[f] = true
+		c.passedOver = slices.DeleteFunc(c.passedOver, func(id trust.Hash) bool { return id == o.ID })
+	}
 }
 
 // Agree takes a yes.

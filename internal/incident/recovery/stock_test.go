@@ -15,21 +15,21 @@ import (
 	"meridian.example/cadastre/internal/incident/recovery"
 )
 
-// withStockAndOffline opens an epoch with 6 stock witnesses, and takes 12 others offline.
+// withStockAndOffline opens an epoch with 3 stock witnesses, and takes 15 others offline, so that 25 cosign and 22 can answer a fence.
 func withStockAndOffline(t *testing.T) (s *scene, offline []*node) {
 	s = start(t, history.Standard)
 	config := s.chain.Current().Config.Clone()
-	for i := range 6 {
+	for i := range 3 {
 		config.Witnesses.Members[i].Stock = true
 	}
 	s.options.Config = &config
 	chain := must(s.chain.Extend(s.recover().Record))
-	for _, w := range chain.Current().Config.Witnesses.Members[6:] { // the opening waits only for a quorum
+	for _, w := range chain.Current().Config.Witnesses.Members[3:] { // the opening waits only for a quorum
 		s.check(s.options.Client.OpenEpoch(t.Context(), w, chain))
 	}
 	s.options = s.attempt("second", s.seed())
 	s.options.Chain = chain
-	offline = s.witnesses[28:]
+	offline = s.witnesses[25:]
 	setDown(true, offline...)
 	return s, offline
 }
@@ -44,7 +44,6 @@ func (s *scene) refusedForQuorum() *findings.Refusal {
 	return refusal
 }
 
-// This is an accepted limit: 28 of 40 witnesses are up, which is enough for writes and not for a recovery.
 func TestRecoveryDoesNotStopWritesThatOnlyStockWitnessesKeepGoing(t *testing.T) {
 	s, offline := withStockAndOffline(t)
 	refusal := s.refusedForQuorum()
@@ -103,4 +102,10 @@ func TestTheMonitorSaysWhenOnlyStockWitnessesMakeTheQuorum(t *testing.T) {
 	if err := monitor.Follow(ctx, s.auditor(), monitor.Options{}); !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
 	}
+}
+
+func TestARecoveryFinishesWithTheMostStockWitnessesAndTwelveOthersOffline(t *testing.T) {
+	s, offline := withStockAndOffline(t)
+	setDown(false, offline[:3]...)
+	s.recover()
 }
