@@ -3,8 +3,11 @@ package cosigners
 import (
 	"context"
 	"slices"
+	"time"
 
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -42,4 +45,46 @@ func Dismiss(ctx context.Context, client *cosign.Client, chain *trust.Chain, war
 		}
 	}
 	return told
+}
+
+// The pause between two reminders grows with the time since the epoch opened.
+const firstReminder, rarestReminder = 2 * time.Second, 5 * time.Minute
+
+// Remind goes on where Dismiss ends, until ctx does. A dropped cosigner that was away, or is restored from an old disk,
+// asks only others as ignorant, so it would show a closed epoch as the newest and take its keys for good.
+// opened returns the chain up to the newest epoch that is known to have opened.
+func Remind(ctx context.Context, client *cosign.Client, opened func() *trust.Chain) {
+	var epoch uint64
+	var since, due time.Time
+	for sleep.For(ctx, firstReminder) {
+		chain := opened()
+		if chain.Current().Number != epoch {
+			epoch, since = chain.Current().Number, time.Now()
+		} else if time.Now().Before(due) {
+			continue
+		}
+		poll := Ask(ctx, everDropped(chain), func(ctx context.Context, c trust.Cosigner) (bool, error) {
+			status, err := client.Status(ctx, c, chain)
+			if err != nil || status.Epoch >= chain.Current().Number {
+				return false, err
+			}
+			return true, client.OpenEpoch(ctx, c, chain)
+		})
+		poll.Wait(func() bool { return false }, 0)
+		due = time.Now().Add(min(time.Since(since)/8, rarestReminder))
+	}
+}
+
+// everDropped returns the cosigners of earlier epochs that chain's newest record does not list, each at its last URL.
+func everDropped(chain *trust.Chain) (dropped []trust.Cosigner) {
+	seen := map[sig.PublicKey]bool{}
+	for _, e := range slices.Backward(chain.Epochs()) {
+		for _, c := range e.Config.Cosigners() {
+			if !seen[c.Key] && e != chain.Current() {
+				dropped = append(dropped, c)
+			}
+			seen[c.Key] = true
+		}
+	}
+	return dropped
 }

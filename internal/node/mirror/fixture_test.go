@@ -64,6 +64,12 @@ func (f *fixture) restart(between func()) {
 	f.t.Helper()
 	f.stop()
 	between()
+	f.start()
+	f.awaitReady()
+}
+
+func (f *fixture) start() {
+	f.t.Helper()
 	m, err := Open(f.config)
 	must(f.t, err)
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
@@ -71,7 +77,13 @@ func (f *fixture) restart(between func()) {
 	wg.Go(func() { m.Run(ctx) })
 	f.mirror, f.stop = m, func() { cancel(); wg.Wait(); must(f.t, m.Close()) }
 	f.handler.Store(new(m.Handler()))
-	for m.ready() != nil {
+}
+
+func (f *fixture) awaitReady() {
+	f.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	for f.mirror.ready() != nil {
 		must(f.t, ctx.Err())
 		time.Sleep(2 * time.Millisecond)
 	}

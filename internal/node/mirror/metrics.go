@@ -17,6 +17,7 @@ func (m *Mirror) metrics() http.Handler {
 	gauge("entries", "Entries held.", m.archive.Log.Size)
 	gauge("fenced", "1 if the newest epoch is fenced.", func() uint64 { return one[m.store.State().Fence != nil] })
 	gauge("ready", "1 once it can cosign after a start.", func() uint64 { return one[m.ready() == nil] })
+	gauge("disk_fails", "1 while its disk does not take what it is sent.", func() uint64 { return one[m.checkDisk() != nil] })
 	gauge("incomplete_segments", "Segments with entries or documents that no copy has supplied.", m.archive.Incomplete)
 	return registry.Handler()
 }

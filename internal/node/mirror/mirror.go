@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/node/mirror/basekeep"
 	"meridian.example/cadastre/internal/node/mirror/proof"
@@ -124,8 +125,8 @@ func Open(config Config) (*Mirror, error) {
 	m.learnRecords()
 	m.operators = operators.Open(config.Dir, config.Operators, m.store.Chain(), config.Logger)
 	m.mailbox = mailbox.OpenKeeper(filepath.Join(config.Dir, mailboxDir), mailbox.Mirror{
-		Key: config.Key.Public(), Chain: m.store.Chain, Log: config.Logger,
-		IsOperator: func(key sig.PublicKey) bool { return m.operators.Has(m.store.Chain(), key) },
+		Key: config.Key.Public(), Chain: m.store.Newest, Log: config.Logger,
+		IsOperator: func(key sig.PublicKey) bool { return m.operators.Has(m.store.Newest(), key) },
 	})
 	if err := m.followEpoch(); err != nil {
 		return nil, errors.Join(err, m.Close())
@@ -236,6 +237,7 @@ func (m *Mirror) Run(ctx context.Context) {
 	wg.Go(func() { m.bases.Run(ctx) })
 	client := cosign.NewClient(m.config.Dial)
 	defer client.Close()
+	wg.Go(func() { cosigners.Remind(ctx, client, m.opened) })
 	if m.store.Relearn(ctx, client) == nil {
 		m.catchUpEpoch()
 		m.store.ReviewFloor(ctx, client)
@@ -243,8 +245,20 @@ func (m *Mirror) Run(ctx context.Context) {
 	wg.Wait()
 }
 
+// opened returns the records up to the epoch of the newest fully cosigned checkpoint here.
+func (m *Mirror) opened() *trust.Chain {
+	chain := m.store.Chain()
+	if note, err := checkpoint.Parse(m.archive.Checkpoint()); err == nil {
+		if e, err := chain.EpochOf(note.Origin); err == nil {
+			return chain.UpTo(e.Number)
+		}
+	}
+	return chain.UpTo(1)
+}
+
 // catchUpEpoch keeps the archive's records current between rounds.
 func (m *Mirror) catchUpEpoch() {
+	m.mailbox.FollowEpoch() // which needs no disk
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err := m.followEpoch(); err != nil {

@@ -19,7 +19,6 @@ import (
 	"meridian.example/cadastre/internal/node/server/logindex"
 	"meridian.example/cadastre/internal/node/witness"
 	"meridian.example/cadastre/internal/node/witness/gate"
-	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/certificates"
 	"meridian.example/cadastre/internal/store/archive/document"
@@ -27,7 +26,6 @@ import (
 	"meridian.example/cadastre/internal/store/archive/tiles"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/trust"
 )
 
 const (
@@ -46,8 +44,8 @@ const uploadRoom = witness.UploadRoom + 32<<20
 
 // Handler returns all of the mirror's calls.
 func (m *Mirror) Handler() http.Handler {
-	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey }).OnlyAt(m.config.Key.Public())
-	port := leaderApart(logKey, witness.NewPort(uploadRoom, m.tables(logKey)...))
+	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Newest().Current().Config.LogKey }).OnlyAt(m.config.Key.Public())
+	port := leaderApart(logKey, m.onceInformed(witness.NewPort(uploadRoom, m.tables(logKey)...)))
 	return apart(basestore.Path, m.bases.Handler(), apart(mailbox.Path, m.mailbox.Handler(), apart(api.PathExcerpt, m.excerpts(), port)))
 }
 
@@ -59,6 +57,17 @@ func apart(path string, handler, others http.Handler) http.Handler {
 		} else {
 			others.ServeHTTP(w, r)
 		}
+	})
+}
+
+// onceInformed refuses every signed call until the witnesses have said which keys were retired while this mirror was away.
+func (m *Mirror) onceInformed(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if archive.IsSigned(r) && !m.isInformed() {
+			http.Error(w, errJustStarted.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 
@@ -139,9 +148,9 @@ func (m *Mirror) readRoutes() (t witness.Table) {
 func (m *Mirror) sharedRoutes() (t witness.Table) {
 	for _, route := range witness.Routes(m.store) {
 		t.Add(route.Pattern, route.Cost, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			before := m.store.Chain()
+			stored, heard := m.store.Chain(), m.store.Newest()
 			route.Handler.ServeHTTP(w, r)
-			if m.store.Chain() != before {
+			if m.store.Chain() != stored || m.store.Newest() != heard {
 				go m.catchUpEpoch() // Not before the reply: a fence must never wait for an upload.
 			}
 		}))
@@ -151,24 +160,32 @@ func (m *Mirror) sharedRoutes() (t witness.Table) {
 
 // mayRead reports whether a key may read documents.
 func (m *Mirror) mayRead(key sig.PublicKey) bool {
-	chain := m.store.Chain()
-	e := chain.Current()
-	_, role := e.CosignerByKey(key)
-	return role == trust.Mirror || key == e.Config.LogKey || m.operators.Has(chain, key) ||
-		signers.Trustees(&e.Config, key) > 0
+	return m.operators.MayReadDocuments(m.store.Newest(), key)
 }
 
 func (m *Mirror) serveHealth(http.ResponseWriter, *http.Request) ([]byte, error) {
 	if err := m.ready(); err != nil {
 		return nil, err
 	}
-	return []byte("ok\n"), errors.Join(m.store.CheckDisk(), m.unstored.check(m.config.Dir))
+	return []byte("ok\n"), m.checkDisk()
+}
+
+func (m *Mirror) checkDisk() error {
+	return errors.Join(m.store.CheckDisk(), m.unstored.check(m.config.Dir))
+}
+
+var errJustStarted = gate.Refuse(http.StatusServiceUnavailable, "just started, and still asking the witnesses what it may have missed")
+
+// isInformed reports whether a quorum of witnesses has answered since the start.
+func (m *Mirror) isInformed() bool {
+	g := m.store.State()
+	return g.Ready()
 }
 
 // ready refuses while the mirror cannot cosign because it has just started.
 func (m *Mirror) ready() error {
-	if g := m.store.State(); !g.Ready() {
-		return gate.Refuse(http.StatusServiceUnavailable, "just started, and still asking the witnesses what it may have missed")
+	if !m.isInformed() {
+		return errJustStarted
 	}
 	if m.fetching.Load() {
 		return gate.Refuse(http.StatusServiceUnavailable, "still fetching the segments that its seed lacked")

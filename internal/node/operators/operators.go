@@ -20,6 +20,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -66,6 +67,14 @@ type Set map[sig.PublicKey]uint64
 func (s Set) Has(chain *trust.Chain, key sig.PublicKey) bool {
 	epoch, given := s[key]
 	return given && epoch <= chain.Current().Number && !retired(chain, key, epoch)
+}
+
+// MayReadDocuments reports whether key may read every document at a node: it is an operator's,
+// or chain's newest record has it as the log's, a mirror's or a trustee's.
+func (s Set) MayReadDocuments(chain *trust.Chain, key sig.PublicKey) bool {
+	config := &chain.Current().Config
+	return key == config.LogKey || s.Has(chain, key) || signers.Trustees(config, key) > 0 ||
+		slices.ContainsFunc(config.Mirrors.Members, func(m trust.Cosigner) bool { return m.Key == key })
 }
 
 // retired reports whether a recovery has come since a key's epoch, and did not name the key.

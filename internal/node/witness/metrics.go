@@ -42,6 +42,7 @@ func newMetrics(s *Store) *metrics {
 	gauge("voted_size", "Size of the last round voted for or cosigned.", func(g gate.Gate) uint64 { return g.Voted.Size })
 	gauge("fenced", "1 if the newest epoch is fenced.", func(g gate.Gate) uint64 { return one[g.Fence != nil] })
 	gauge("ready", "1 once a quorum of witnesses has answered since the start.", func(g gate.Gate) uint64 { return one[g.Ready()] })
+	gauge("disk_fails", "1 while its disk takes no write.", func(gate.Gate) uint64 { return one[s.CheckDisk() != nil] })
 	return m
 }
 

@@ -187,8 +187,12 @@ func (h *routes) epochs(w http.ResponseWriter, r *http.Request) ([]byte, error) 
 	if q.err != nil {
 		return nil, q.err
 	}
-	for _, file := range h.records.after(g.Chain, after) {
+	newest := h.store.heard.Or(g.Chain)
+	for _, file := range h.records.after(newest, after) {
 		_, _ = w.Write(file) // The client has gone.
+	}
+	if newest != g.Chain { // the next record has the order
+		return nil, nil
 	}
 	return trust.Bundle{Fence: g.Fence}.Marshal(), nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -29,7 +30,8 @@ type Store struct {
 	standings *standings
 	holds     keptHolds
 	log       *slog.Logger
-	refused   atomic.Bool // a checkpoint, since ReviewFloor last looked
+	refused   atomic.Bool      // a checkpoint, since ReviewFloor last looked
+	heard     cosigners.Newest // has any record that the disk did not take
 
 	mu      sync.Mutex
 	closed  bool
@@ -102,6 +104,9 @@ func (s *Store) State() gate.Gate {
 
 // Chain returns the records accepted so far.
 func (s *Store) Chain() *trust.Chain { return s.State().Chain }
+
+// Newest is Chain with any later records that could not be stored. It decides whose keys count.
+func (s *Store) Newest() *trust.Chain { return s.heard.Or(s.Chain()) }
 
 // Add is a witness's add-checkpoint: Check, then Commit.
 func (s *Store) Add(req gate.Request, now time.Time) (checkpoint.Signature, error) {
@@ -179,6 +184,9 @@ func (s *Store) keep(next gate.Gate, now time.Time) error {
 		return err
 	}
 	e := next.Chain.Current()
+	if s.heard.Or(next.Chain) != next.Chain {
+		return gate.Refuse(http.StatusGone, "epoch %d is fenced", e.Number)
+	}
 	p := retained{epoch: e.Number, tree: next.Last, time: now.Unix(), logSignature: next.LogSignature}
 	moved := next.Last != s.gate.Last // an idle log's checkpoint is signed again with no write
 	write := s.writeCosigned
@@ -242,7 +250,7 @@ func (s *Store) signer(name string) *checkpoint.Signer {
 	return s.signers[name]
 }
 
-// Learn durably accepts epoch records and a fence order. See gate.Gate.Learn.
+// Learn durably accepts epoch records and a fence order. See gate.Gate.Learn. Even if the disk fails, Newest has the records.
 func (s *Store) Learn(b trust.Bundle) error {
 	// Anyone can send a bundle, so junk and repeats are judged without the lock.
 	trial := s.State()
@@ -267,6 +275,7 @@ func (s *Store) Learn(b trust.Bundle) error {
 	}
 	if err := s.saveStatements(&next); err != nil {
 		s.failing = true
+		s.heard.Hear(next.Chain)
 		return err
 	}
 	if err := s.history.keepNewest(); err != nil {

@@ -143,10 +143,13 @@ func authorization(key *sig.PrivateKey, challenge, method, path string, body []b
 	return fmt.Sprintf("%s%s %s %s %x", scheme, key.Public(), challenge, bodyHash, s[:])
 }
 
+// IsSigned reports whether r answers a guard's challenge, rightly or not.
+func IsSigned(r *http.Request) bool { return strings.HasPrefix(r.Header.Get("Authorization"), scheme) }
+
 // answerIn returns the key, challenge, body's hash and signature that r gives, or nil unless the challenge is g's.
 func (g *Guard) answerIn(r *http.Request) []string {
 	fields := strings.Fields(strings.TrimPrefix(r.Header.Get("Authorization"), scheme))
-	if len(fields) != 4 || !g.issued(fields[1]) {
+	if !IsSigned(r) || len(fields) != 4 || !g.issued(fields[1]) {
 		return nil
 	}
 	return fields
