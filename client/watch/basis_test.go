@@ -446,41 +446,71 @@ func TestVouchesDoNotCountBesideAnOldCheckpoint(t *testing.T) {
 	}
 }
 
+// witnessAt has the scene's clients ask every witness at one URL.
+func (s *scene) witnessAt(url string) {
+	addresses := trust.Addresses{Cosigners: map[string]string{}}
+	for _, w := range s.Trust.Current().Config.Witnesses.Members {
+		addresses.Cosigners[w.Name] = url
+	}
+	s.Trust = s.Trust.WithAddresses(addresses)
+}
+
 func TestAReplicaThatHidesANewEpochGivesRetiredTrusteesNoSay(t *testing.T) {
-	s := newScene(t)
-	sale := s.size()
-	s.Do(s.sale("10.1.5.0/24"), deal...)
-	entries, err := s.Entries(0, int(s.size()))
-	logtest.Must(t, err)
-	entries, without := slices.Clone(entries), s.replayed()
-	entries[sale] = []byte("junk")
-	without.NewReader = replay.ReaderOf(0, entries)
-	s.vouchFor(without, s.size())
-	stale := servertest.Serve(t, s.Clone(), server.Config{Index: s.Index(sale)})
-	s.recover(func(record *trust.Record) {
-		record.Config.Trustees = slices.Clone(record.Config.Trustees)
-		for i := range record.Config.Trustees {
-			record.Config.Trustees[i].Key = key(fmt.Sprint("successor-", i))
-		}
-	})
-	for _, from := range []uint64{0, 1} {
-		if got := s.wantAsWhole(s.alice, from, 0, stale); !slices.ContainsFunc(got.events, func(e Event) bool { return e.Index == sale }) {
-			t.Errorf("from %d it gives %v", from, got.events)
-		}
+	for _, knows := range []string{"the mirror's checkpoint", "the mirror's records", "only the witnesses"} {
+		t.Run(knows, func(t *testing.T) {
+			s := newScene(t)
+			sale := s.size()
+			s.Do(s.sale("10.1.5.0/24"), deal...)
+			entries, err := s.Entries(0, int(s.size()))
+			logtest.Must(t, err)
+			entries, without := slices.Clone(entries), s.replayed()
+			entries[sale] = []byte("junk")
+			without.NewReader = replay.ReaderOf(0, entries)
+			s.vouchFor(without, s.size())
+			stale, closed := servertest.Serve(t, s.Clone(), server.Config{Index: s.Index(sale)}), s.View().Checkpoint
+			s.recover(func(record *trust.Record) {
+				record.Config.Trustees = slices.Clone(record.Config.Trustees)
+				for i := range record.Config.Trustees {
+					record.Config.Trustees[i].Key = key(fmt.Sprint("successor-", i))
+				}
+			})
+			informed := s.options.Mirrors[0]
+			lagging := proxy(t, informed, func(w http.ResponseWriter, r *http.Request) bool {
+				if r.URL.Path == "/log/checkpoint" {
+					_, _ = w.Write(closed)
+					return true
+				}
+				return r.URL.Path == "/epochs" && knows == "only the witnesses"
+			})
+			switch knows {
+			case "the mirror's records": // no leader has run yet
+				s.options.Mirrors = []string{lagging}
+			case "only the witnesses": // one mirror lies, one was away, and the third is silent
+				silent := httptest.NewServer(http.NotFoundHandler())
+				defer silent.Close()
+				s.options.Mirrors = []string{lagging, proxy(t, lagging, func(http.ResponseWriter, *http.Request) bool { return false }), silent.URL}
+				s.witnessAt(informed)
+			}
+			for _, from := range []uint64{0, 1} {
+				if got := s.wantAsWhole(s.alice, from, 0, stale); !slices.ContainsFunc(got.events, func(e Event) bool { return e.Index == sale }) {
+					t.Errorf("from %d it gives %v", from, got.events)
+				}
+			}
+		})
 	}
 }
 
-func TestVouchesDoNotCountUntilMostMirrorsHaveShownTheirEpoch(t *testing.T) {
+func TestVouchesDoNotCountUntilEveryMirrorOrAQuorumOfWitnessesHasShownItsEpoch(t *testing.T) {
 	testenv.Slow(t)
 	s, _, _, _ := sold(t)
 	silent := httptest.NewServer(http.NotFoundHandler())
 	defer silent.Close()
-	s.options.Mirrors = []string{s.options.Mirrors[0], silent.URL + "/a", silent.URL + "/b"}
+	s.options.Mirrors = []string{s.options.Mirrors[0], s.mirror.serve(t, s.Registry), silent.URL}
 	if got := s.runWith(s.alice, Options{From: 1}, s.replica()); len(got.bases) > 0 || len(got.events) != 5 {
-		t.Errorf("with one of three it rests on %v, and gives %v, %v", got.bases, got.events, got.err)
+		t.Errorf("with two mirrors of three it rests on %v, and gives %v, %v", got.bases, got.events, got.err)
 	}
-	s.options.Mirrors[1] = s.mirror.serve(t, s.Registry)
+	s.witnessAt(s.options.Mirrors[0])
 	if got := s.runWith(s.alice, Options{From: 1}, s.replica()); len(got.bases) == 0 || len(got.events) != 5 {
-		t.Errorf("with two it rests on %v, and gives %v, %v", got.bases, got.events, got.err)
+		t.Errorf("with the witnesses too it rests on %v, and gives %v, %v", got.bases, got.events, got.err)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/internal/base/fetch"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -51,23 +53,23 @@ func (f *Feed) Vouched(ctx context.Context, most uint64) (usable []trust.SignedB
 	return usable[:min(len(usable), mostBases)]
 }
 
-// askForVouches also returns the longest chain that any mirror shows. The feed's own is a replica's choice, and a checkpoint
-// stays fresh for a while after its epoch has closed. The next record may have retired those who vouch, or dropped their base.
+// askForVouches also returns the longest chain that any mirror has. The feed's own is a replica's choice, and a mirror shows a closed
+// epoch's checkpoint until the next has a leader. The next record may have retired those who vouch, or dropped their base.
 func (f *Feed) askForVouches(ctx context.Context) (longest *trust.Chain, vouches []*trust.Vouch) {
-	ctx, cancel := context.WithTimeout(ctx, vouchesWithin)
+	asking, cancel := context.WithTimeout(ctx, vouchesWithin)
 	defer cancel()
 	type shown struct {
 		chain   *trust.Chain
 		vouches []*trust.Vouch
 	}
-	known, http := f.Chain(), f.reader.http
+	known, client := f.Chain(), cosign.NewClientOver(f.reader.http)
 	longest = known
 	mirrors, heard := f.Mirrors(), 0
-	for answer := range fetch.AtOnce(ctx, mirrors, func(ctx context.Context, url string) (s shown, err error) {
-		if chain, _, err := fetchCheckpoint(ctx, http, known, url); err == nil {
-			s.chain = chain
+	for answer := range fetch.AtOnce(asking, mirrors, func(ctx context.Context, url string) (s shown, err error) {
+		if statements, err := client.Statements(ctx, trust.Cosigner{Name: url, URL: url}, known); err == nil {
+			s.chain, _ = known.Salvage(statements.Records...) // a bad record costs only its source
 		}
-		s.vouches, err = basestore.Remote{URL: url, Client: http}.Vouches(ctx)
+		s.vouches, err = basestore.Remote{URL: url, Client: f.reader.http}.Vouches(ctx)
 		return s, err
 	}) {
 		vouches = append(vouches, answer.Value.vouches...) // One that fails has none.
@@ -77,7 +79,14 @@ func (f *Feed) askForVouches(ctx context.Context) (longest *trust.Chain, vouches
 			}
 		}
 	}
-	if heard <= len(mirrors)/2 { // The one that answers may be the one that lies.
+	if heard == len(mirrors) || len(vouches) == 0 {
+		return longest, vouches
+	}
+	// An epoch can open on the silent mirror and a liar. It cannot open without the witnesses.
+	asking, cancel = context.WithTimeout(ctx, vouchesWithin)
+	defer cancel()
+	longest, _, err := cosigners.LearnPromptly(asking, client, longest, nil)
+	if err != nil {
 		return longest, nil
 	}
 	return longest, vouches
