@@ -21,6 +21,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The monitor has not finished its first audit in an hour. See its log.
+      - alert: CadastreMonitorRestarts
+        # A monitor that is started again within a minute is never down for long, nor up for long.
+        expr: changes(process_start_time_seconds{job="cadastre-monitor"}[30m]) > 2
+        labels: {severity: page}
+        annotations:
+          summary: The monitor keeps exiting, so a forgery may go unseen. See its log and its disk.
       - alert: CadastreFollowerAlarm
         expr: cadastre_follower_alarm == 1
         labels: {severity: page}
@@ -41,6 +47,19 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No checkpoint has been cosigned for two minutes. Run cadastre status.
+      - alert: CadastreWritesRefused
+        # A leader that refuses every change may still renew its checkpoint.
+        expr: min(cadastre_writes_refused) == 1 unless on () time() - max(cadastre_checkpoint_timestamp_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Checkpoints come, but every change is refused. Run cadastre status.
+      - alert: CadastreReplicaBehind
+        expr: time() - (cadastre_checkpoint_timestamp_seconds > 0) > 30 unless on () time() - max(cadastre_checkpoint_timestamp_seconds) > 30
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A replica serves an ever older state, while the others go on. Check its disk and its links.
       - alert: CadastreFenced
         expr: max(cadastre_mirror_fenced or cadastre_witness_fenced) == 1
         for: 10m
@@ -60,6 +79,17 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A node is down, or does not serve.
+      - alert: CadastreNodeRestarts
+        expr: changes(process_start_time_seconds{job=~"cadastre-(replica|witness|mirror|follower)"}[30m]) > 2
+        labels: {severity: ticket}
+        annotations:
+          summary: A node keeps exiting. See its log.
+      - alert: CadastreDiskFails
+        expr: cadastre_mirror_disk_fails == 1 or cadastre_witness_disk_fails == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A witness's or mirror's disk is full or failing, so it cosigns nothing.
       - alert: CadastreArchiveIncomplete
         expr: cadastre_archive_complete == 0 or cadastre_mirror_incomplete_segments > 0
         for: 6h

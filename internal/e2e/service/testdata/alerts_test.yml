@@ -47,3 +47,45 @@ tests:
       - eval_time: 62m
         expr: count by (alertname) (ALERTS{alertstate="firing", instance="new"})
         exp_samples: [{labels: '{alertname="CadastreMonitorNeverCurrent"}', value: 1}]
+  - name: servers that exit every minute, and are started again at once
+    interval: 1m
+    input_series:
+      - {series: cadastre_checkpoint_timestamp_seconds, values: 0+60x20}
+      - {series: 'up{job="cadastre-monitor"}', values: 1x20}
+      - {series: 'process_start_time_seconds{job="cadastre-monitor"}', values: 0+60x20}
+      - {series: 'process_start_time_seconds{job="cadastre-mirror", instance="looping"}', values: 0+60x20}
+      - {series: 'process_start_time_seconds{job="cadastre-mirror", instance="upgraded"}', values: 0x5 300x15}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="CadastreMonitorRestarts"}', value: 1}
+          - {labels: '{alertname="CadastreNodeRestarts"}', value: 1}
+  - name: full disks that stop no write
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cadastre-monitor"}', values: 1x20}
+      - {series: 'cadastre_checkpoint_timestamp_seconds{instance="well"}', values: 0+60x20}
+      - {series: 'cadastre_checkpoint_timestamp_seconds{instance="full"}', values: 0 60x19}
+      - {series: 'cadastre_writes_refused{instance="well"}', values: 0x20}
+      - {series: 'cadastre_writes_refused{instance="full"}', values: 0 1x19}
+      - {series: cadastre_mirror_disk_fails, values: 0 1x19}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="CadastreReplicaBehind"}', value: 1}
+          - {labels: '{alertname="CadastreDiskFails"}', value: 1}
+  - name: an outdated epoch renews its checkpoint and takes no change, and then the witnesses go
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cadastre-monitor"}', values: 1x30}
+      - {series: cadastre_checkpoint_timestamp_seconds, values: 0+60x10 600x19}
+      - {series: cadastre_writes_refused, values: 1x30}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="CadastreWritesRefused"}', value: 1}]
+      - eval_time: 25m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="CadastreWritesStopped"}', value: 1}]
