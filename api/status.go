@@ -21,6 +21,8 @@ type Status struct {
 	Pending int `json:"pending"`
 	// Problem says why writes are being refused, if they are.
 	Problem string `json:"problem,omitempty"`
+	// Writes is set if PathHealth with the query HealthWrites would say "ok". Releases up to 0.18.0 leave it out.
+	Writes bool `json:"writes,omitempty"`
 	// Paused is set while the operators hold transfers back.
 	Paused *Pause `json:"paused,omitempty"`
 	// Holds are those in force.

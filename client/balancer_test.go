@@ -185,13 +185,28 @@ func (readOnly) Status() api.Status { return api.Status{Name: "follower", Role: 
 
 func TestAFollowerThatNamesNoLeaderDoesNotShowThatWritesAreRefused(t *testing.T) {
 	for _, age := range []time.Duration{-time.Minute, time.Minute} { // the first is fresh however slow the machine
-		r := servertest.New(t)
+		r := writable(t)
 		r.Clock = func() time.Time { return time.Now().Add(-age) }
 		r.Member("ALICE", "10.1.0.0/16")
 		s := open(t, r.Trust, t.TempDir(), servertest.Serve(t, readOnly{r}, server.Config{})).Status(t.Context())
 		if (s.Problem == "") != (age < 0) || strings.Contains(s.Problem, "no replica leads") {
 			t.Errorf("with a checkpoint %s old, the problem is %q", age, s.Problem)
 		}
+	}
+}
+
+// writable founds a registry whose record allows changes. The usual stand-in is of the old kind, and takes them all the same.
+func writable(t *testing.T) *servertest.Registry {
+	return servertest.Found(t, trusttest.Escrowing(5, 4))
+}
+
+func TestStatusKnowsFromTheRecordThatAnOutdatedEpochTakesNoChange(t *testing.T) {
+	r := servertest.New(t)
+	r.Clock = func() time.Time { return time.Now().Add(time.Minute) }
+	r.Member("ALICE", "10.1.0.0/16")
+	s := open(t, r.Trust, t.TempDir(), servertest.Serve(t, readOnly{r}, server.Config{})).Status(t.Context())
+	if !strings.Contains(s.Problem, "upkeep") {
+		t.Errorf("the problem is %q", s.Problem)
 	}
 }
 

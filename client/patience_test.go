@@ -221,7 +221,7 @@ func TestStoppedProcessOnTheSameMemoryHoldsNoCallPastItsTimeout(t *testing.T) {
 func TestStatusTakesAFollowersWordForALeaderOutOfReach(t *testing.T) {
 	t.Parallel()
 	for age, works := range map[time.Duration]bool{-time.Hour: true, time.Minute: false} {
-		r := servertest.New(t)
+		r := writable(t)
 		r.Clock = func() time.Time { return time.Now().Add(-age) }
 		r.Member("BOB", "10.2.0.0/16")
 		follower := proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {

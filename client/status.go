@@ -127,24 +127,44 @@ func (c *Client) Status(ctx context.Context) *Status {
 	}
 	s.LeaderUnknown = onlyFollowers(reports)
 	fresh := err == nil && head.Age(began) <= quorumLasts
-	if leader == nil && fresh {
+	// A witness's slow clock makes a new checkpoint look old, and replicas of earlier releases do not say whether they take writes.
+	writes := slices.ContainsFunc(reports, func(r api.Status) bool { return r.Writes && r.Checkpoint.Epoch >= s.Checkpoint.Epoch })
+	if leader == nil && (fresh || writes) {
 		s.Leader = namedLeader(reports, s.Checkpoint.Epoch)
 	}
-	switch {
+	switch refusal := c.refusalOfAll(leader, reports); {
 	case err != nil:
 		s.Problem = err.Error()
-	case leader == nil && s.Leader != "": // its margins are unknown, but the checkpoint shows that it has its quorum
+	case refusal != "":
+		s.Problem = "reads work, but writes are refused: " + transport.Printable(refusal)
+	case leader == nil && s.Leader != "": // its margins are unknown
 	case s.LeaderUnknown && fresh:
 	case s.LeaderUnknown:
 		s.Problem = "reads work, but only followers answered and their checkpoint is old, so writes may be refused: ask a replica"
 	case leader == nil:
 		s.Problem = "reads work, but no replica leads, so writes are refused"
-	case leader.Problem != "":
-		s.Problem = "reads work, but writes are refused: " + transport.Printable(leader.Problem)
 	case s.Witnesses.Signing < s.Witnesses.Quorum || s.Mirrors.Signing < s.Mirrors.Quorum:
 		s.Problem = "reads work, but too few witnesses or mirrors are signing, so no write can be saved"
 	}
 	return s
+}
+
+// refusalOfAll returns why every change is refused, by the leader's own word, the epoch's record, or else the word of all who follow a leader.
+func (c *Client) refusalOfAll(leader *api.Status, reports []api.Status) (why string) {
+	if leader != nil {
+		return leader.Problem
+	}
+	if err := c.Chain().Current().Record.CheckWritable(); err != nil {
+		return err.Error()
+	}
+	for _, report := range reports {
+		if report.Serving && report.Leader != "" {
+			if why = report.Problem; why == "" {
+				break
+			}
+		}
+	}
+	return why
 }
 
 // quorumLasts is the age of a checkpoint at which its leader no longer counts as having a quorum.

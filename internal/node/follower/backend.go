@@ -97,6 +97,11 @@ func (b *backend) feedState() (*state.State, feeds.Source) {
 // Stalled implements server.Reader.
 func (b *backend) Stalled() bool {
 	view := b.view.Load()
+	return b.isQuiet() || view != nil && view.Chain.Epoch(view.Epoch).Record.CheckWritable() != nil
+}
+
+func (b *backend) isQuiet() bool {
+	view := b.view.Load()
 	return b.upstreams.quiet() || view != nil && view.Fence != nil
 }
 
@@ -117,7 +122,7 @@ func (b *backend) Status() api.Status {
 		}
 	case b.upstreams.areBehind():
 		status.Problem = "the witnesses have signed later rounds than any upstream shows"
-	case b.Stalled():
+	case b.isQuiet():
 		status.Problem = "no upstream shows a fresh checkpoint"
 	case !b.near.Load():
 		status.Problem = notCurrent

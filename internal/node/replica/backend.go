@@ -4,19 +4,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/node/server"
-	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/certificates"
 	"meridian.example/cadastre/internal/store/archive/document"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -35,8 +31,9 @@ func (r *Replica) newestCheckpoint() ([]byte, *trust.Chain) {
 	return r.archive.Stored()
 }
 
+// knowsErasures reports whether the replica would have heard of an erasure, or of a retired key, from while it was away.
 func (r *Replica) knowsErasures() bool {
-	return r.readiness.serving.Load() && !r.lag.withholdsDocuments()
+	return r.readiness.serving.Load() && !r.readiness.isAlone() && !r.lag.withholdsDocuments()
 }
 
 // archiveHandler serves the archive, but no document until current says so. Only
@@ -52,14 +49,6 @@ func (r *Replica) archiveHandler(current func() bool, newest archive.Newest) htt
 	}
 }
 
-// mayReadDocuments admits the other replicas, the mirrors, the trustees and the operators to all documents.
-func (r *Replica) mayReadDocuments(key sig.PublicKey) bool {
-	config := &r.known.Load().chain.Current().Config
-	return key == config.LogKey || r.operators.has(key) ||
-		slices.ContainsFunc(config.Mirrors.Members, func(m trust.Cosigner) bool { return m.Key == key }) ||
-		signers.Trustees(config, key) > 0
-}
-
 // View implements server.Backend.
 func (r *Replica) View() *server.View {
 	if !r.readiness.serving.Load() || r.lag.withholdsReads() || r.archive.Log.Unloaded() {
@@ -68,12 +57,8 @@ func (r *Replica) View() *server.View {
 	return r.view.Load()
 }
 
-// Stalled implements server.Backend. A checkpoint that no leader brought, as from the disk or the cosigners,
-// does not show that any are coming.
-func (r *Replica) Stalled() bool {
-	status := r.raftStatus()
-	return r.isQuiet() || status.Leader == 0 && (!status.EverLed || time.Since(status.Since) >= quietAfter)
-}
+// Stalled implements server.Backend.
+func (r *Replica) Stalled() bool { return r.health().Stalled }
 
 // ReadHashes implements server.Backend.
 func (r *Replica) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
@@ -94,7 +79,7 @@ func (r *Replica) Document(index int64, hash [32]byte) ([]byte, error) {
 	if err != nil {
 		return nil, server.NotHeld(err)
 	}
-	if r.lag.withholdsDocuments() || r.archive.Erasures().Withholds(key, logged) {
+	if !r.knowsErasures() || r.archive.Erasures().Withholds(key, logged) {
 		return nil, server.ErrNotHeld
 	}
 	data, err := r.archive.Document(key)
@@ -136,12 +121,16 @@ func (r *Replica) briefStatus() api.Status {
 		s.Cosigned = known.chain.Current().ClaimedTime(known.note)
 		s.Paused, s.Holds = r.holdsCopy.Load().In(s.Checkpoint.Epoch).Pause, r.holdsShown()
 	}
+	verdict, l := r.health(), r.leader.Load()
+	s.Writes = s.Serving && !verdict.Stalled
 	if trouble := r.trouble.Load(); trouble != nil {
 		s.Problem = *trouble
 	} else if raft.Leader == 0 {
 		s.Problem = errNoLeader.Error()
+	} else if verdict.Refused != nil && l == nil {
+		s.Problem = verdict.Refused.Error()
 	}
-	if l := r.leader.Load(); l != nil {
+	if l != nil {
 		s.Pending = l.pending()
 		if _, problem := l.standing(); problem != nil {
 			s.Problem = problem.Error()

@@ -14,17 +14,13 @@ import (
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/replica/consensus"
-	"meridian.example/cadastre/internal/node/replica/lead"
+	"meridian.example/cadastre/internal/node/replica/health"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/trust"
 )
 
-const (
-	// staleAfter is how long without news from a leader before the peers are asked.
-	staleAfter = 2 * lead.RefreshAfter
-	// surveyEvery separates the looks for a missed upkeep, which would add to any overload that has stopped writes.
-	surveyEvery = 10 * time.Second
-)
+// surveyEvery separates the looks for a missed upkeep, which would add to any overload that has stopped writes.
+const surveyEvery = 10 * time.Second
 
 // A catchUpLoop keeps the line moving while no leader does.
 type catchUpLoop struct {
@@ -33,6 +29,7 @@ type catchUpLoop struct {
 	advancer   *advancer
 	lost       *lostRounds
 	raftStatus func() consensus.Status
+	health     func() health.Verdict
 	log        *slog.Logger
 }
 
@@ -104,7 +101,7 @@ func (c *catchUpLoop) leadsTo(ctx context.Context, p *sealedState, tree checkpoi
 
 func (c *catchUpLoop) takeWhileStale(ctx context.Context, find func() *offer) error {
 	for sleep.For(ctx, time.Second) {
-		if !c.stale() {
+		if !c.health().CatchesUp {
 			continue
 		}
 		if err := c.advancer.take(ctx, find()); isFinal(err) {
@@ -120,7 +117,7 @@ func (c *catchUpLoop) takeWhileStale(ctx context.Context, find func() *offer) er
 func (c *catchUpLoop) keepSurveying(ctx context.Context, surveyed *atomic.Pointer[trust.Chain]) {
 	var last time.Time
 	for sleep.For(ctx, time.Second) {
-		if !c.stale() {
+		if !c.health().SeeksRecord {
 			last = time.Now()
 		} else if c.raftStatus().Role == "joining" || time.Since(last) > surveyEvery {
 			last = time.Now()

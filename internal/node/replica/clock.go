@@ -72,13 +72,8 @@ func (m *admitter) holdsEndBy() time.Time {
 }
 
 // witnessedAtLeast returns a time that the witnesses' clocks have reached, whatever this machine's shows.
-// It is behind by as long as the last checkpoint took to be served here, which after a start may be any time.
 func (p *progress) witnessedAtLeast() time.Time {
-	last := p.published.Load()
-	if last.cosigned.IsZero() {
-		return time.Time{}
-	}
-	return last.cosigned.Add(time.Since(last.at))
+	return p.published.Load().WitnessedAtLeast(time.Now())
 }
 
 // askTime is witnessedNow without the guess. A leader that has had no quorum since it began or was suspended, and in a

@@ -40,7 +40,6 @@ type surveyor struct {
 	web       *http.Client
 	limits    *limits
 	copies    *copyList
-	operators *operatorKeys
 	log       *slog.Logger
 
 	sawRecovery atomic.Bool
@@ -242,7 +241,7 @@ func (v *surveyor) chainAtMirrors(ctx context.Context, known *trust.Chain) (_ *t
 
 // completeSurvey asks the mirrors and the cosigners in also, and draws the conclusions.
 func (v *surveyor) completeSurvey(ctx context.Context, found witnessSurvey, also []trust.Cosigner) *shown {
-	v.operators.hearOfEpochs(found.Chain)
+	v.heardOf.Hear(found.Chain)
 	own, heard := v.line.Load().tip().chain, found.heard
 	s := &shown{chain: found.Chain, witnesses: map[checkpoint.Tree]int{}, cosigned: map[checkpoint.Tree]int{}}
 	for _, record := range slices.Backward(found.Chain.Records(own.Current().Number)) {

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/replica/health"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
@@ -27,13 +27,13 @@ type readiness struct {
 	surveyor *surveyor
 	advancer *advancer
 	lost     *lostRounds
-	lag      *lagWatch
+	health   func() health.Verdict
 	started  time.Time
 	log      *slog.Logger
 
 	serving    atomic.Bool
 	unsure     atomic.Bool // no quorum of witnesses has said yet that it is current
-	heard      atomic.Bool // it has what a peer, a mirror or a quorum of witnesses has shown since its start
+	heard      atomic.Bool // it has what a mirror, a quorum of witnesses or a peer that is not alone has shown since its start
 	superseded atomic.Bool // it never serves, since its log is from before a recovery
 }
 
@@ -61,10 +61,10 @@ func (r *readiness) serveOnceCurrent(ctx context.Context, newest *offer) {
 			return
 		}
 		if r.isAlone() {
-			if newest == nil {
+			if newest == nil || !newest.informed {
 				newest = r.surveyor.newest(ctx, nil)
 			}
-			r.heard.Store(newest != nil && r.savedSize() >= newest.note.Size)
+			r.heard.Store(newest != nil && newest.informed && r.savedSize() >= newest.note.Size)
 		}
 		r.beginServing()
 		if !r.unsure.Load() || !sleep.For(ctx, time.Second) {
@@ -91,34 +91,6 @@ func (r *readiness) stopServing() {
 }
 
 const notServing = "not serving yet, since this disk is old: start a mirror or an up-to-date replica, or give a newer --seed"
-
-func (r *Replica) newLagWatch() *lagWatch {
-	disk := &roomProbe{write: func() error { return durable.CheckRoom(r.cfg.Dir, 64<<10) }}
-	held := func() (uint64, bool) {
-		p := r.line.Load().base()
-		// Only the peers can tell a lag. A replica that keeps up slowly publishes often, and a slow clock makes any checkpoint look new.
-		return p.size(), p.note == nil
-	}
-	current := func(ctx context.Context) uint64 {
-		if o := r.surveyor.newest(ctx, nil); o != nil {
-			return o.served
-		}
-		return 0
-	}
-	newest := func(ctx context.Context) uint64 {
-		if o := r.surveyor.newest(ctx, nil); o != nil {
-			return o.note.Size
-		}
-		return 0
-	}
-	return &lagWatch{held: held, current: current, newest: newest, diskIsFull: disk.isFull, log: r.log}
-}
-
-// vouches reports whether a starting peer may take this replica's checkpoint for the newest.
-// One that is cut off may be behind cosigners that the peer can reach.
-func (r *readiness) vouches() bool {
-	return r.serving.Load() && !r.lag.withholdsReads() && !r.unsure.Load() && !r.isQuiet()
-}
 
 // awaitWitnessed returns once the replica has what the cosigners within reach have seen.
 // After currentPatience it also returns as soon as nothing shows that what it still lacks was saved.

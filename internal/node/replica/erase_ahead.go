@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/node/replica/consensus"
+	"meridian.example/cadastre/internal/node/replica/health"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/erasure"
@@ -36,6 +37,7 @@ type aheadEraser struct {
 	group    *peer.Group
 	web      *http.Client
 	stored   func() checkpoint.Tree // the archive's checkpoint
+	health   func() health.Verdict
 	log      *slog.Logger
 
 	// followed is the newest checkpoint that it has followed, which the mirrors have cosigned, or nil.
@@ -53,14 +55,14 @@ type aheadEraser struct {
 func (r *Replica) newAheadEraser() *aheadEraser {
 	return &aheadEraser{
 		progress: &r.progress, archive: r.archive, surveyor: r.surveyor, dropped: r.dropped, group: r.group, web: r.web,
-		stored: r.persister.storedTree, log: r.log,
+		stored: r.persister.storedTree, health: r.health, log: r.log,
 	}
 }
 
 func (e *aheadEraser) run(ctx context.Context, node *consensus.Node) {
 	disk := &roomProbe{write: func() error { return durable.CheckRoom(e.archive.Dir, 64<<10) }}
 	for sleep.For(ctx, 2*time.Second) {
-		isStuck := e.stale() || node.Status().Role == "joining"
+		isStuck := e.health().CatchesUp || node.Status().Role == "joining"
 		if isFull := isStuck && disk.isFull() || node.LacksRoom(); !isFull {
 			e.state, e.brought, e.asked = nil, nil, nil
 			continue

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/replica/health"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
@@ -31,6 +32,7 @@ type fenceWatch struct {
 	dir       string
 	cosigners *cosign.Client
 	leader    *atomic.Pointer[leader]
+	health    func() health.Verdict
 	limits    *limits
 	log       *slog.Logger
 	order     atomic.Pointer[trust.Fence]
@@ -88,7 +90,7 @@ func (w *fenceWatch) seek(ctx context.Context, chain *trust.Chain, turn int) {
 			return
 		}
 	}
-	if time.Since(w.published.Load().at) < quietAfter {
+	if !w.health().SeeksFence {
 		return
 	}
 	ctx, done := w.limits.try(ctx, &w.limits.fence, fenceWait)
@@ -102,6 +104,8 @@ func (w *fenceWatch) seek(ctx context.Context, chain *trust.Chain, turn int) {
 			bundle, err := w.cosigners.Statements(ctx, members[(turn+i)%len(members)], chain)
 			if err == nil {
 				heard.Store(true)
+				longer, _ := chain.Salvage(bundle.Records...) // a bad record costs only its source
+				w.heardOf.Hear(longer)
 			}
 			if order := bundle.FenceOf(epoch); err == nil && order != nil {
 				w.keep(order)

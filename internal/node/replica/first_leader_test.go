@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/internal/node/replica/health"
 	"meridian.example/cadastre/internal/testenv"
 )
 
@@ -38,7 +39,7 @@ func TestLateCheckpointDoesNotEndTheStallOfAReplicaWithNoLeader(t *testing.T) {
 	g.stop(2)
 	g.eventually("it has long had no leader", func() bool {
 		status := left.raftStatus()
-		return status.Leader == 0 && time.Since(status.Since) > quietAfter
+		return status.Leader == 0 && time.Since(status.Since) > health.QuietAfter
 	})
 	left.backdate(-time.Hour) // as if the cosigners had only just given it the last round
 	if !left.Stalled() {

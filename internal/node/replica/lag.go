@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/sleep"
 )
 
@@ -32,6 +33,28 @@ type lagWatch struct {
 	freezes freezeCounter
 	// checked is how many freezes lags and behind take account of.
 	checked atomic.Uint64
+}
+
+func (r *Replica) newLagWatch() *lagWatch {
+	disk := &roomProbe{write: func() error { return durable.CheckRoom(r.cfg.Dir, 64<<10) }}
+	held := func() (uint64, bool) {
+		p := r.line.Load().base()
+		// Only the peers can tell a lag. A replica that keeps up slowly publishes often, and a slow clock makes any checkpoint look new.
+		return p.size(), p.note == nil
+	}
+	current := func(ctx context.Context) uint64 {
+		if o := r.surveyor.newest(ctx, nil); o != nil {
+			return o.served
+		}
+		return 0
+	}
+	newest := func(ctx context.Context) uint64 {
+		if o := r.surveyor.newest(ctx, nil); o != nil {
+			return o.note.Size
+		}
+		return 0
+	}
+	return &lagWatch{held: held, current: current, newest: newest, diskIsFull: disk.isFull, log: r.log}
 }
 
 // isThawing reports whether the replica has stood still, and has yet to find out what it missed.

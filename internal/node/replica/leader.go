@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/replica/consensus"
+	"meridian.example/cadastre/internal/node/replica/health"
 	"meridian.example/cadastre/internal/node/replica/holds"
 	"meridian.example/cadastre/internal/node/replica/lead"
 	"meridian.example/cadastre/internal/node/witness/cosign"
@@ -54,7 +55,7 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 	if l.watch.StartsStalled() {
 		l.problem = stalled(cosign.ErrNoQuorum)
 	}
-	if r.published.Load().at.IsZero() { // turns must grow before the first checkpoint too
+	if r.published.Load().Quiet(time.Now()) == health.Never { // turns must grow before the first checkpoint too
 		l.watch = lead.NewWatch(time.Since(r.started))
 	}
 	r.leader.Store(l)
@@ -203,7 +204,7 @@ func (l *leader) commitNote(note *checkpoint.Signed) error {
 // stalled turns the reason why a round has no quorum into the reason for refusing writes.
 func stalled(err error) error {
 	if errors.Is(err, cosign.ErrFenced) {
-		return fmt.Errorf("writes have stopped until the next epoch opens: %w", cosign.ErrFenced)
+		return health.ErrFenced
 	}
 	return fmt.Errorf("writes have stopped until enough witnesses and mirrors answer: %w", err)
 }

@@ -27,6 +27,8 @@ type claim struct {
 	Records []*trust.Record    `json:"records"`
 	// Serving means that the peer has made sure that it is not behind the witnesses.
 	Serving bool `json:"serving,omitempty"`
+	// Alone means that nothing has shown the peer, since its start, how old its disk is.
+	Alone bool `json:"alone,omitempty"`
 }
 
 // An offer is a verified claim, and the peer that made it, or 0.
@@ -35,6 +37,8 @@ type offer struct {
 	from uint64
 	// served is the size of the newest checkpoint that a serving peer showed, this or an older one, or else 0.
 	served uint64
+	// informed means that a peer which is not alone showed this checkpoint or an older one.
+	informed bool
 }
 
 func (c *cosigned) number() checkpoint.Number {
@@ -51,7 +55,7 @@ func (v *surveyor) verify(c claim, from uint64) (*offer, error) {
 		return nil, errors.New("it has no checkpoint")
 	}
 	chain, _, err := v.known.Load().chain.Follow(c.Note, c.Records...)
-	o := &offer{cosigned: cosigned{c.Note, chain}, from: from}
+	o := &offer{cosigned: cosigned{c.Note, chain}, from: from, informed: from != 0 && !c.Alone}
 	if c.Serving {
 		o.served = c.Note.Size
 	}
@@ -62,10 +66,11 @@ func (v *surveyor) verify(c claim, from uint64) (*offer, error) {
 func (r *readiness) serveNewest(w http.ResponseWriter, req *http.Request) {
 	var held trust.Hash
 	_, _ = io.ReadFull(req.Body, held[:]) // a short one is no record's
-	vouches := r.vouches()                // before the checkpoint is read, so that it is of one no older
+	// These go before the checkpoint is read, so that they are of one no older.
+	vouches, alone := r.health().Vouches, r.isAlone()
 	known := r.known.Load()
 	c := known.claim()
-	c.Serving = vouches
+	c.Serving, c.Alone = vouches, alone
 	for _, e := range known.chain.Epochs() {
 		if e.Digest == held {
 			c.Records = known.chain.Records(e.Number)
@@ -82,6 +87,7 @@ func (v *surveyor) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 	var mu sync.Mutex
 	var best *offer
 	var served uint64
+	var informed bool
 	consider := func(c claim, from uint64) {
 		o, err := v.verify(c, from)
 		mu.Lock()
@@ -89,11 +95,11 @@ func (v *surveyor) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 		if err != nil {
 			return
 		}
-		served = max(served, o.served)
+		served, informed = max(served, o.served), informed || o.informed
 		if best == nil || best.number().Less(o.number()) {
 			best = o
 		}
-		best.served = served
+		best.served, best.informed = served, informed
 	}
 	var wg sync.WaitGroup
 	held := v.known.Load().chain.Current().Digest

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/node/replica/consensus"
+	"meridian.example/cadastre/internal/node/replica/health"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/testenv"
 )
@@ -16,7 +18,9 @@ import (
 // backdate makes r's last checkpoint so old, unless another comes meanwhile.
 func (r *running) backdate(age time.Duration) {
 	old := r.published.Load()
-	r.published.CompareAndSwap(old, &publication{at: time.Now().Add(-age), next: old.next})
+	e := r.knownChain().Current()
+	pulse, _ := health.Pulse{}.After(e, &checkpoint.Signed{Checkpoint: checkpoint.Checkpoint{Origin: e.Origin}}, time.Now().Add(-age))
+	r.published.CompareAndSwap(old, &publication{Pulse: pulse, next: old.next})
 }
 
 // The witnesses hang, so the new leader has no error to go by, and its own wait for them has only begun.
@@ -52,7 +56,7 @@ func TestChangeThatWaitsForALeadersFirstQuorumIsSaved(t *testing.T) {
 	for _, r := range []*running{g.at(g.leading()), g.at(g.follower())} {
 		change, l := g.fresh(), g.at(g.leading()).leader.Load()
 		l.proven.Store(false)
-		r.backdate(quietAfter)
+		r.backdate(health.QuietAfter)
 		time.AfterFunc(100*time.Millisecond, l.awaken) // it gathers a quorum
 		if result := r.Submit(t.Context(), []server.Submission{change})[0]; result.Outcome != api.Saved {
 			t.Fatalf("%+v", result)
@@ -67,7 +71,7 @@ func TestLeaderThatHangsInAnOutageDoesNotHoldARefusalUp(t *testing.T) {
 	change := g.fresh()
 	g.silence("w1", "w2")
 	follower, l := g.at(g.follower()), g.at(g.leading()).leader.Load()
-	g.eventually("the outage shows", func() bool { return l.closedTo(nil, nil) != nil && follower.quiet() > quietAfter })
+	g.eventually("the outage shows", func() bool { return l.closedTo(nil, nil) != nil && follower.quiet() > health.QuietAfter })
 	follower.backdate(time.Minute)
 	told := follower.Submit(t.Context(), []server.Submission{change})[0]
 	l.mu.Lock() // The follower's question waits here.

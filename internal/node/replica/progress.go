@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/replica/health"
 	"meridian.example/cadastre/internal/node/replica/lead"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/store/archive/erasure"
@@ -22,6 +24,8 @@ type progress struct {
 	// savedIn is the openedIn of the newest round that was saved here.
 	savedIn    atomic.Pointer[lead.Moment]
 	roundTimes atomic.Pointer[lead.RoundTimes]
+	// heardOf has the records that the trust file or the cosigners have shown. They may hold a recovery, which the line never follows.
+	heardOf cosigners.Newest
 }
 
 // A cosigned is a fully cosigned checkpoint and the chain that ends with its epoch.
@@ -30,13 +34,9 @@ type cosigned struct {
 	chain *trust.Chain
 }
 
-// A publication marks one change of the view.
+// A publication marks one sign of life from the cosigners, which comes with each new checkpoint.
 type publication struct {
-	at time.Time
-	// cosigned is a time that an honest witness's clock had reached by then.
-	cosigned time.Time
-	// gap is the time since the one before.
-	gap  time.Duration
+	health.Pulse
 	next relay // starts at the next
 	// stopped is a leader's refusal of all changes, if one has been heard since.
 	stopped atomic.Pointer[decision]
@@ -44,28 +44,44 @@ type publication struct {
 
 // noteRefusalOfAll keeps a leader's answer, if that says that writes have stopped.
 func (p *publication) noteRefusalOfAll(refusal *decision) {
-	if refusal != nil && !refusal.Again && !refusal.Busy {
+	if refusal.stopsWrites() {
 		p.stopped.Store(refusal)
 	}
 }
 
+// stopsWrites reports whether a leader's refusal of all changes, which may be nil, is more than a moment's.
+func (d *decision) stopsWrites() bool { return d != nil && !d.Again && !d.Busy }
+
 func (p *progress) knownChain() *trust.Chain { return p.known.Load().chain }
+
+// newestChain returns the longest chain that the replica knows, which decides whose keys count.
+func (p *progress) newestChain() *trust.Chain {
+	own := p.knownChain()
+	if l := p.line.Load(); l != nil && l.tip().epoch().Number >= own.Current().Number {
+		own = l.tip().chain
+	}
+	return p.heardOf.Or(own)
+}
+
+// knowsOfRecovery reports whether the trustees have signed a recovery that the line is from before. It need not have opened.
+func (p *progress) knowsOfRecovery() bool {
+	return p.newestChain().Current().Context != p.knownChain().Current().Context
+}
 
 // hasMirrors reports whether saved documents have copies beyond the replicas'.
 func (p *progress) hasMirrors() bool { return p.knownChain().Current().Config.Mirrors.Quorum > 0 }
 
 // quiet returns how long this replica has had no checkpoint, or 0 before its first.
 func (p *progress) quiet() time.Duration {
-	at := p.published.Load().at
-	if at.IsZero() {
-		return 0
+	if quiet := p.published.Load().Quiet(time.Now()); quiet != health.Never {
+		return quiet
 	}
-	return time.Since(at)
+	return 0
 }
 
 // submitSlack returns how much longer than submitTimeout a change needs, at the pace of the last rounds.
 func (p *progress) submitSlack() time.Duration {
-	return max(0, p.roundTimes.Load().ToSave(p.published.Load().gap)-submitTimeout)
+	return max(0, p.roundTimes.Load().ToSave(p.published.Load().Gap())-submitTimeout)
 }
 
 func (p *progress) submitLimit() time.Duration { return submitTimeout + p.submitSlack() }
@@ -107,7 +123,7 @@ func (p *progress) presentRules() uint32 {
 	return p.known.Load().chain.Current().Config.Rules
 }
 
-func (p *progress) stale() bool { return time.Since(p.published.Load().at) >= staleAfter }
-
 // isQuiet reports whether checkpoints have stopped coming.
-func (p *progress) isQuiet() bool { return time.Since(p.published.Load().at) >= quietAfter }
+func (p *progress) isQuiet() bool { return p.published.Load().isQuiet() }
+
+func (p *publication) isQuiet() bool { return p.Quiet(time.Now()) >= health.QuietAfter }

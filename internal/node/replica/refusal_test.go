@@ -141,7 +141,7 @@ func TestFollowerKeepsAChangeFromALeaderThatIsRefusingWrites(t *testing.T) {
 	g.silence("w1", "w2")
 	follower, l := g.at(g.follower()), g.at(g.leading()).leader.Load()
 	g.eventually("the outage shows", func() bool {
-		return l.closedTo(nil, nil) != nil && time.Since(follower.published.Load().at) > quietAfter
+		return l.closedTo(nil, nil) != nil && follower.isQuiet()
 	})
 	// The lead moves while the leader has the follower's request.
 	status := follower.raftStatus()

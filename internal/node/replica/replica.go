@@ -84,12 +84,14 @@ type Replica struct {
 	recent    *recentChanges
 	index     *logindex.Index
 	started   time.Time
-	operators operatorKeys
+	operators operators.Set
 	logKeys   logKeys
 
 	progress
 	trouble   atomic.Pointer[string]     // why the line cannot advance, if it cannot
 	holdsCopy atomic.Pointer[holds.Copy] // the pause and the holds, as Raft has them
+	// leadersRefusal is why the leader last said that it takes no change, or nil.
+	leadersRefusal atomic.Pointer[error]
 
 	node   atomic.Pointer[consensus.Node]
 	leader atomic.Pointer[leader]
@@ -146,6 +148,7 @@ func (r *Replica) run(ctx context.Context) (err error) {
 		Index:       r.index,
 		Holds:       r.holdsShown,
 		Alone:       r.readiness.isAlone,
+		NewestChain: r.newestChain,
 		BriefStatus: r.briefStatus,
 		SubmitSlack: r.submitSlack,
 	})
@@ -168,7 +171,7 @@ func (r *Replica) run(ctx context.Context) (err error) {
 
 func openReplica(cfg Config) (*Replica, error) {
 	var r *Replica
-	group, err := peer.NewGroup(cfg.Key, cfg.Peers, func(key sig.PublicKey) bool { return r.operators.has(key) })
+	group, err := peer.NewGroup(cfg.Key, cfg.Peers, func(key sig.PublicKey) bool { return r.isOperator(key) })
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +185,6 @@ func openReplica(cfg Config) (*Replica, error) {
 	r.cosigners.Slack = func() time.Duration { return group.Patience(0) }
 	r.web = direct.Client(group.Transport(direct.NewTransport(direct.Options{Connect: direct.SlowestConnect, Reply: 30 * time.Second})))
 	r.metrics = newMetrics(r)
-	r.operators.progress = &r.progress
 	r.savedIn.Store(&lead.Moment{})
 	r.published.Store(&publication{next: newRelay()})
 	r.roundTimes.Store(&lead.RoundTimes{})
@@ -211,7 +213,7 @@ func (r *Replica) openArchive() (err error) {
 	r.copies = &copyList{progress: &r.progress, dial: r.cfg.Dial, group: r.group, web: r.web, archive: r.archive, index: r.index, logKeys: &r.logKeys, log: r.log}
 	r.surveyor = &surveyor{
 		progress: &r.progress, trustFile: r.cfg.Trust, group: r.group, cosigners: r.cosigners, web: r.web,
-		limits: &r.limits, copies: r.copies, operators: &r.operators, log: r.log,
+		limits: &r.limits, copies: r.copies, log: r.log,
 	}
 	r.copies.othersGoOn = r.surveyor.othersGoOn
 	chain := r.archive.Chain() // a peer will supply any records that are damaged
@@ -221,7 +223,8 @@ func (r *Replica) openArchive() (err error) {
 	}
 	r.known.Store(storedCheckpoint(chain, r.archive))
 	r.copies.meet(chain)
-	r.openOperators(chain)
+	r.heardOf.Hear(r.surveyor.withTrustFile(chain))
+	r.operators = operators.Open(r.cfg.Dir, r.cfg.Operators, r.newestChain(), r.log)
 	return nil
 }
 
@@ -237,7 +240,7 @@ func (r *Replica) assemble() {
 	}
 	r.dropped = &droppedRounds{dir: filepath.Join(cfg.Dir, droppedDir), archive: r.archive}
 	r.lost = &lostRounds{archive: r.archive, group: group, web: r.web, dropped: r.dropped, limits: &r.limits, copyURLs: r.copies.urls}
-	r.fence = &fenceWatch{progress: progress, dir: cfg.Dir, write: durable.WriteFile, cosigners: r.cosigners, leader: &r.leader, limits: &r.limits, log: r.log}
+	r.fence = &fenceWatch{progress: progress, dir: cfg.Dir, write: durable.WriteFile, cosigners: r.cosigners, leader: &r.leader, health: r.health, limits: &r.limits, log: r.log}
 	r.persister = &persister{progress: progress, archive: r.archive, log: r.log, stored: make(chan struct{}, 1)}
 	if note := r.known.Load().note; note != nil {
 		r.persister.tree.Store(new(note.Tree))
@@ -267,9 +270,9 @@ func (r *Replica) assemble() {
 		advancer: r.advancer, transfer: r.transfer, snapshots: r.snapshots, log: r.log,
 	}
 	r.readiness = &readiness{
-		progress: progress, archive: r.archive, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, lag: r.lag, started: r.started, log: r.log,
+		progress: progress, archive: r.archive, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, health: r.health, started: r.started, log: r.log,
 	}
-	r.catchUpLoop = &catchUpLoop{progress: progress, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, raftStatus: r.raftStatus, log: r.log}
+	r.catchUpLoop = &catchUpLoop{progress: progress, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, raftStatus: r.raftStatus, health: r.health, log: r.log}
 }
 
 // takePart loads the state, then follows or leads until ctx ends.
@@ -312,6 +315,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	// Serving starts only now, or a change would find no node to wait at, and be refused at once.
 	tasks.Go(func() error { r.readiness.serveOnceCurrent(working, newest); return nil })
 	tasks.Go(func() error { r.fence.run(working); return nil })
+	tasks.Go(func() error { r.keepAskingLeader(working); return nil })
 	tasks.Go(func() error { r.keepCertificates(working); return nil })
 	tasks.Go(func() error { r.copies.seekProofs(working); return nil })
 	tasks.Go(func() error { r.copies.awaitLogKey(working); return nil })

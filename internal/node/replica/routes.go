@@ -23,7 +23,7 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	mux.Handle("POST "+reachPath, g.ForReplicas(r.handover.serveReach))
 	mux.Handle("POST "+newestPath, g.ForReplicas(peer.InTurns(peer.PartsAtOnce, r.readiness.serveNewest)))
 	mux.Handle("POST "+quarantinePath, g.ForReplicas(peer.InTurns(peer.WholesAtOnce, r.verdicts.serve)))
-	mux.Handle("POST "+droppedPath, g.ForReplicas(peer.InTurns(peer.WholesAtOnce, r.dropped.serve)))
+	mux.Handle("POST "+droppedPath, g.ForReplicas(r.untilRecovery(peer.InTurns(peer.WholesAtOnce, r.dropped.serve))))
 	r.transfer.mount(mux)
 	// Replicas that start together need each other's documents before any of them serves.
 	files := r.archiveHandler(func() bool { return r.line.Load() != nil }, r.archive.Stored)

@@ -7,16 +7,19 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/trust"
 )
 
 // save makes the sealed state at place i of l the saved one. The caller holds a.mu.
 func (a *advancer) save(l line, i int, note *checkpoint.Signed) error {
 	p := l[i]
-	if p.note != nil && p.epoch().ClaimedTime(note).Before(p.epoch().ClaimedTime(p.note)) {
-		return nil
-	}
-	if _, err := p.epoch().Verify(note); err != nil {
+	verified, err := p.epoch().Verify(note)
+	if err != nil {
 		return errors.Join(err, ErrInvalid)
+	}
+	if p.note != nil && verified.Time.Before(p.epoch().ClaimedTime(p.note)) { // readers keep the note with the later time
+		a.noteArrival(p.epoch(), note)
+		return nil
 	}
 	for _, open := range l[1 : i+1] {
 		a.recent.add(open.changes, open.size())
@@ -55,7 +58,13 @@ func (a *advancer) publish(l line) error {
 	}
 	a.line.Store(&l)
 	a.noteReached(p.size())
-	cosignedAt := p.epoch().ClaimedTimeOf(p.note, p.epoch().Config.Witnesses.Credible())
-	a.published.Swap(&publication{at: time.Now(), cosigned: cosignedAt, gap: a.quiet(), next: newRelay()}).next.pass()
+	a.noteArrival(p.epoch(), p.note)
 	return nil
+}
+
+// noteArrival takes a fully cosigned note as a sign of life, if it is one. A larger checkpoint always is.
+func (a *advancer) noteArrival(e *trust.Epoch, note *checkpoint.Signed) {
+	if pulse, isNews := a.published.Load().After(e, note, time.Now()); isNews {
+		a.published.Swap(&publication{Pulse: pulse, next: newRelay()}).next.pass()
+	}
 }

@@ -4,17 +4,10 @@ import (
 	"net/http"
 
 	"meridian.example/cadastre/internal/node/peer"
-	"meridian.example/cadastre/sig"
 )
 
 // A recovery that is run again asks each replica whether it has the seed already, and sends any documents
 // that it has found since. It has only the new log key to show, so that key may connect, and this is all that it may do.
-
-// isLogKey reports whether key is the log key of the newest epoch in this replica's own log.
-func (p *progress) isLogKey(key sig.PublicKey) bool {
-	l := p.line.Load()
-	return l != nil && l.tip().chain.Current().Config.LogKey == key
-}
 
 func (r *Replica) serveSeeded(w http.ResponseWriter, req *http.Request) {
 	if !r.isLogKey(peer.CallerKey(req)) {

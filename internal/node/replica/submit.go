@@ -27,8 +27,6 @@ const (
 	resendPause, longestPause = 10 * time.Millisecond, 200 * time.Millisecond
 	// doubtPatience is the wait for a new leader's first round. An idle registry has none.
 	doubtPatience = 2 * time.Second
-	// quietAfter is longer than a working registry goes between checkpoints.
-	quietAfter = lead.RefreshAfter + lead.StaleAfter
 )
 
 var (
@@ -270,7 +268,7 @@ func (u *submitter) ask(ctx context.Context, status consensus.Status, batch []se
 // called unknown. So once checkpoints have stopped, the question goes first, alone.
 func (u *submitter) askIfClosed(ctx context.Context, status consensus.Status, patience time.Duration) (refusal *decision) {
 	last := u.published.Load()
-	if time.Since(last.at) < quietAfter {
+	if !last.isQuiet() {
 		return nil
 	}
 	if status.Leader == u.group.Self() {
@@ -291,14 +289,23 @@ func (u *submitter) askIfClosed(ctx context.Context, status consensus.Status, pa
 	return new(undone(errNotLeading))
 }
 
-func (u *submitter) callClosed(status consensus.Status, last *publication) (refusal *decision) {
+func (u *submitter) callClosed(status consensus.Status, last *publication) *decision {
 	// It may outlast those who asked, since its answer shortens the wait of the next.
 	ctx, cancel := context.WithTimeout(status.Reign, max(u.patience(time.Now(), true), u.group.Patience(0)))
 	defer cancel()
-	reply, err := u.group.Client(status.Leader).Call(ctx, closedPath, nil)
-	if err != nil || bounded.JSON(reply, &refusal, nil) != nil {
+	refusal, err := u.refusalAt(ctx, status.Leader)
+	if err != nil {
 		return new(undone(errNotLeading))
 	}
 	last.noteRefusalOfAll(refusal)
 	return refusal
+}
+
+// refusalAt returns another replica's refusalOfAll.
+func (u *submitter) refusalAt(ctx context.Context, leader uint64) (refusal *decision, _ error) {
+	reply, err := u.group.Client(leader).Call(ctx, closedPath, nil)
+	if err == nil {
+		err = bounded.JSON(reply, &refusal, nil)
+	}
+	return refusal, err
 }

@@ -76,8 +76,8 @@ func TestOldDiskThatCannotTellServesButVouchesForNothing(t *testing.T) {
 	if string(r.View().Checkpoint) != string(stored) {
 		t.Errorf("it answers at another checkpoint than its disk's:\n%s", r.View().Checkpoint)
 	}
-	r.published.Swap(&publication{at: time.Now(), next: newRelay()}).next.pass() // so that it is not merely stalled
-	if r.readiness.vouches() {
+	r.backdate(0) // so that it is not merely stalled
+	if r.health().Vouches {
 		t.Error("a peer that starts would take its word, and ask no cosigner")
 	}
 	g.silence("w1", "w2", "w3", "w4")
@@ -96,7 +96,7 @@ func TestOldDiskStopsServingOnceTheWitnessesAnswer(t *testing.T) {
 	g.eventually("it stops serving", func() bool { return r.View() == nil })
 	g.silence()
 	g.hold(saved)
-	g.eventually("it vouches to its peers", r.readiness.vouches)
+	g.eventually("it vouches to its peers", func() bool { return r.health().Vouches })
 }
 
 func TestOldDiskWaitsForSlowCosigners(t *testing.T) {

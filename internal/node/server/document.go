@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -53,6 +54,13 @@ func (s *Server) authorize(v *Served, r *api.DocumentRequest) error {
 	if v.Cosigned.Sub(signed) > api.DocumentWindow || min(signed.Sub(v.Cosigned), time.Until(signed)) > api.DocumentWindow {
 		return failure(api.CodeForbidden, "the request has expired; sign it again with the time of the newest checkpoint")
 	}
+	newest := v.Chain.Current()
+	if s.newestChain != nil {
+		newest = s.newestChain().Current()
+	}
+	if newest.Context != v.Chain.Current().Context { // only the recovered state knows which contacts' keys were stolen
+		return failure(api.CodeBehind, "this replica's state is from before the recovery of epoch %d; ask another", newest.Number)
+	}
 	logged, err := s.readEntry(v, r.Index)
 	if err != nil {
 		return err
@@ -68,7 +76,7 @@ func (s *Server) authorize(v *Served, r *api.DocumentRequest) error {
 		}
 		return c.Roles != 0 && rules.FormerCustodian(v.State, holder, r.Key) == ""
 	}
-	if slices.ContainsFunc(change.Parties(), isContact) || isContact(entry.Pool) || slices.Contains(v.State.Meta().Trustees.Keys, r.Key) {
+	if slices.ContainsFunc(change.Parties(), isContact) || isContact(entry.Pool) || signers.Trustees(&newest.Config, r.Key) > 0 {
 		return nil
 	}
 	return failure(api.CodeForbidden, "key %s is not a contact of any party to entry %d, or is limited to a range", r.Key, r.Index)

@@ -27,6 +27,7 @@ import (
 	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/node/server/logindex"
+	"meridian.example/cadastre/trust"
 )
 
 // Config is a Server's options. The zero value serves plain HTTP.
@@ -44,6 +45,8 @@ type Config struct {
 	// Alone, if set, reports whether nobody has told the node that its view is current. Readers of
 	// RDAP and WHOIS keep no checkpoint by which to tell an old answer, so they then get none.
 	Alone func() bool
+	// NewestChain, if set, returns the longest chain that the node has heard of. A key that it retires reads no document.
+	NewestChain func() *trust.Chain
 	// BriefStatus, if set, is the backend's Status without the cosigners.
 	BriefStatus func() api.Status
 	// SubmitSlack, if set, returns how much longer than the default of Limits.Submit a write may take just now.
@@ -65,7 +68,8 @@ type Server struct {
 	writer      Backend // nil on a follower
 	index       *logindex.Index
 	holds       func() []api.Hold
-	alone       func() bool // or nil
+	alone       func() bool         // or nil
+	newestChain func() *trust.Chain // or nil
 	submitLimit func() time.Duration
 	brief       func() api.Status
 	limits      Limits
@@ -102,6 +106,7 @@ func New(backend Backend, config Config) *Server {
 		index:       config.Index,
 		holds:       config.Holds,
 		alone:       config.Alone,
+		newestChain: config.NewestChain,
 		brief:       config.BriefStatus,
 		submitLimit: config.submitLimit,
 		limits:      limits,
