@@ -60,6 +60,10 @@ func (l *earlierLeader) serve(s *Site) {
 	proxy.FlushInterval = -1
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	s.Mock(s.Replicas[0].Address(), func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathEnquire { // the earlier leader would take the changes
+			_ = json.NewEncoder(w).Encode(api.SubmitReply{})
+			return
+		}
 		if r.URL.Path == api.PathSubmit {
 			body, _ := io.ReadAll(r.Body) // the replica refuses one that is cut short
 			r.Body = io.NopCloser(bytes.NewReader(body))
