@@ -159,6 +159,7 @@ func (f *vouchFlags) run(cmd *cobra.Command) error {
 	} else if err != nil {
 		a.Log.Printf("WARNING: it may miss a colleague's head: %v", err)
 	}
+	f.planToCountersign(known)
 	s, err := sitting.Sit(ctx, a, known)
 	if err != nil {
 		return fmt.Errorf("nothing was signed: %w", err)
@@ -191,6 +192,18 @@ func (f *vouchFlags) run(cmd *cobra.Command) error {
 	result.Bases = standingOf(a.Chain, s.Vouches, known)
 	printed := output.Print(cmd, result, func(w io.Writer) { f.writeResult(cmd, w, result) })
 	return errors.Join(result.found(), unfinished, printed)
+}
+
+func (f *vouchFlags) planToCountersign(known []*trust.Vouch) {
+	var me sig.PublicKey
+	if f.key != nil {
+		me = f.key.Public()
+	}
+	a := &f.auditor
+	if base, found := sitting.ToCountersign(a.Chain, known, me); found && a.Bases != nil {
+		a.Bases.ToReplay = base
+		a.Log.Printf("starting before the base at entry %d, to sign that too: it has a bare quorum, so one stolen key would undo it", base.Size)
+	}
 }
 
 // sign asks, signs each vouch, and stores them.

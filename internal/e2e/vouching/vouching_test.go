@@ -190,7 +190,7 @@ func TestThreeSittingsInTurnGiveABaseThatLaterOnesStartFrom(t *testing.T) {
 	audited := t.TempDir()
 	b.JSON(0, "audit", "--trust", b.Trust, "--dir", audited)
 	fourth := b.sit(0, 3, "--dir", audited)
-	b.startsAt(fourth, second.Size)
+	b.startsAt(fourth, first.Size) // so as to sign the second base too
 	b.newestIs(third.Size, 0, 2, 3)
 	b.startsAt(b.sit(0, 4, "--from-start"), 0)
 
@@ -232,7 +232,7 @@ func TestTheMonitorSendsABaseThatItHasLongPassed(t *testing.T) {
 	b.run(0, "bases", "publish", folder)
 	b.startUntil(b.Command("audit", "--follow", "--trust", b.Trust, "--dir", dir), "the mirrors now have the base")
 	b.newestIs(size, 0, 1, 2)
-	b.startsAt(b.sit(0, 3), size)
+	b.startsAt(b.sit(0, 0), size)
 }
 
 func TestASittingRaisesTheAlarmAtAColleaguesFalseBase(t *testing.T) {
@@ -315,7 +315,7 @@ func TestAForgeryIsNotLaunderedAndTheRecoveryVouchesForItsHead(t *testing.T) {
 	b.StopReplicas()
 	forged, size := b.forge("198.51.100.0/24")
 	for trustee := range 4 { // The last starts from the base, so only the carry can tell it.
-		r := b.sit(findings.FoundStatus, trustee)
+		r := b.sit(findings.FoundStatus, trustee%3)
 		if r.Alarm == nil || r.Alarm.Index != forged || (r.Base != nil) != (trustee == 3) {
 			t.Fatalf("sitting %d starts from %v, with the alarm %+v", trustee, r.Base, r.Alarm)
 		}
@@ -337,7 +337,7 @@ func TestAForgeryIsNotLaunderedAndTheRecoveryVouchesForItsHead(t *testing.T) {
 	}
 	b.run(0, "bases", "publish", stick, "--dir", offline)
 	b.newestIs(head, 0, 1, 2)
-	b.startsAt(b.sit(0, 3), head)
+	b.startsAt(b.sit(0, 0), head)
 }
 
 func TestANewTrusteeSitsFromItsPredecessorsBase(t *testing.T) {
@@ -360,5 +360,18 @@ func TestANewTrusteeSitsFromItsPredecessorsBase(t *testing.T) {
 	b.sit(0, 4)
 	if newest := b.vouched(); newest[len(newest)-1].Size != newcomer.Size || newest[len(newest)-1].Epoch != 2 {
 		t.Errorf("the vouched are %+v", newest)
+	}
+}
+
+func TestOnceEveryTrusteeHasSatABaseOutlastsAnyOneKey(t *testing.T) {
+	b := newBoard(t)
+	var last reply
+	for trustee := range 5 {
+		b.grow()
+		last = b.sit(0, trustee)
+	}
+	listed := b.run(0, "bases").Bases
+	if last.Base == nil || !slices.ContainsFunc(listed, func(r row) bool { return r.Vouched && len(r.Signers) > 3 }) {
+		t.Errorf("the last sitting started from %+v, and the bases are %+v", last.Base, listed)
 	}
 }

@@ -41,6 +41,8 @@ type Word struct {
 	Chain   *trust.Chain
 	Newest  trust.Newest
 	Vouches []*trust.Vouch
+	// ToReplay, unless zero, is a base that is no start, since this trustee means to sign it too.
+	ToReplay trust.BaseID
 }
 
 // Vouched returns the bases that count under a draft ruling, oldest first.
@@ -79,7 +81,7 @@ func (j Job) Starts(word Word) []Start {
 	for _, base := range word.Vouched(j.Ruling) {
 		// Whatever a vouch's epoch has not taken in must lie wholly after the base. That spares asking for the description.
 		isReached := slices.ContainsFunc(j.Chain.Records(0), func(r *trust.Record) bool { return r.Epoch > base.Epoch && j.Chain.Reach(r) < base.Size })
-		if base.Size <= reach && !isReached {
+		if base.Size <= reach && !isReached && base.BaseID != word.ToReplay {
 			starts = append(starts, Start{&base, j.Replayed(&base)})
 		}
 	}

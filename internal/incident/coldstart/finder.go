@@ -25,6 +25,8 @@ import (
 type Finder struct {
 	// Folders may hold vouches and bases, besides those of the audit's directory and sources.
 	Folders []basestore.Folder
+	// ToReplay is as in Word.
+	ToReplay trust.BaseID
 
 	word Word
 	// inFolders are the vouches that Look found, which others' signatures may yet bring to a quorum.
@@ -89,7 +91,11 @@ func (f *Finder) Add(vouches []*trust.Vouch) {
 func (f *Finder) KnowsAny() bool { return f != nil && f.knowsAny.Load() }
 
 // Word returns what is known so far.
-func (f *Finder) Word() Word { return f.word }
+func (f *Finder) Word() Word {
+	word := f.word
+	word.ToReplay = f.ToReplay
+	return word
+}
 
 // Ask adds the vouches that the mirrors have. unheard is as in publishing.Mirrors.
 func (f *Finder) Ask(ctx context.Context, log *progress.Log, unheard ...string) {
