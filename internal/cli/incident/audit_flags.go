@@ -59,7 +59,7 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *ruling.Draft,
 		return nil, nil, err
 	}
 	a := &audit.Auditor{Setup: audit.Setup{
-		Chain: chain, Dir: f.dir, Scan: f.scan, Sources: provenlog.Sources{Locations: withFollowersLog(f.dir, f.sources), SkipMirrors: f.skipMirrors},
+		Chain: chain, Dir: f.dir, Scan: f.scan, RulingFile: f.ruling, Sources: provenlog.Sources{Locations: withFollowersLog(f.dir, f.sources), SkipMirrors: f.skipMirrors},
 		Client: cosign.NewCommandClient(), Log: progress.New(cmd.ErrOrStderr()),
 	}}
 	a.Irregular = findings.Decision(f.irregular)

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,7 +23,6 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/sig"
 )
 
 func (f *explainFlags) voidEntry(cmd *cobra.Command, c explain.Case, index uint64) error {
@@ -51,11 +51,7 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 	if err != nil {
 		return err
 	}
-	var key sig.PublicKey
-	if acts != nil {
-		key = acts.Key
-	}
-	did, err := drafter.Amend(key)
+	did, err := drafter.Amend(acts)
 	if err != nil {
 		return err
 	}
@@ -92,7 +88,18 @@ func (f *explainFlags) openRuling(c explain.Case) (*ruling.Draft, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return &draft, outfile.Check(f.ruling)
+	if err := cmp.Or(outfile.Check(f.ruling), draft.CheckIsNew(c.Chain().Effects())); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.ruling, err)
+	}
+	if !draft.RulesOnChanges() {
+		return &draft, nil
+	}
+	noted, err := audit.NoteTriedRuling(f.dir, f.tried(c, draft))
+	return &noted.Draft, err
+}
+
+func (f *explainFlags) tried(c explain.Case, draft ruling.Draft) audit.TriedRuling {
+	return audit.TriedRuling{Draft: draft, File: f.ruling, Epoch: c.Chain().Current().Number}
 }
 
 func (f *explainFlags) checkHasChain(c explain.Case) error {
@@ -115,6 +122,9 @@ type triedRuling struct {
 
 // tryRuling audits under a draft to which voids were just added. The file is written last, so that it never holds a ruling that the audit refuses.
 func (f *explainFlags) tryRuling(cmd *cobra.Command, c explain.Case, draft *ruling.Draft, voids []rules.Void) (*triedRuling, error) {
+	if err := draft.CheckIsNew(c.Chain().Effects()); err != nil {
+		return nil, err
+	}
 	found, err := f.auditAgain(cmd, c, *draft)
 	if err != nil {
 		return nil, err
@@ -131,16 +141,27 @@ func (f *explainFlags) tryRuling(cmd *cobra.Command, c explain.Case, draft *ruli
 	if r := found.Refusal; r != nil && r.Cause == findings.UnmatchedRuling {
 		return nil, r
 	}
+	after := explain.NewCase(found)
+	if !found.Replayed { // Nothing shows what the step would do.
+		return nil, found.Refusal
+	}
+	if err := explain.CheckVoids(voids, c, after); err != nil {
+		return nil, err
+	}
 	file, err := json.MarshalIndent(draft, "", "  ")
 	if err != nil {
 		return nil, err
 	}
-	after := explain.NewCase(found)
+	if draft.RulesOnChanges() {
+		if err := audit.NoteAmendedRuling(f.dir, f.tried(c, *draft)); err != nil {
+			return nil, err
+		}
+	}
 	return &triedRuling{f.ruling, after.Impact(), found.StolenApprovals, found.Refusal, after, spared}, outfile.Write(f.ruling, append(file, '\n'), 0o644)
 }
 
 func (t *triedRuling) sparedInWords() string {
-	return fmt.Sprintf("It leaves out %d that fall anyway, since a copy of each stands on other signatures.", t.spared)
+	return fmt.Sprintf("It leaves out %d that fall anyway, since a void of each would also undo a copy that other keys signed.", t.spared)
 }
 
 func (t *triedRuling) writeEffect(p explain.Printer) {

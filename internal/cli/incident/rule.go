@@ -140,9 +140,6 @@ func (f *ruleFlags) settle(cmd *cobra.Command, step *rulingStep, in inquiry, dra
 		if step.triedRuling, err = f.tryRuling(cmd, in.Case, draft, voids); err != nil {
 			return in, err
 		}
-		if !step.after.Replayed {
-			return in, step.Refusal
-		}
 		if in, err = f.inquire(cmd, step.after); err != nil {
 			return in, fmt.Errorf("%s is written, but may be incomplete, so run this again: %w", f.ruling, err)
 		}
@@ -201,7 +198,7 @@ func (f *ruleFlags) readStep(cmd *cobra.Command, in inquiry) (step disputes.Step
 
 func (f *ruleFlags) voids(cmd *cobra.Command, in inquiry) ([]rules.Void, error) {
 	indexes, err := input.ReadIndexes(f.void)
-	if err != nil {
+	if err := errors.Join(err, input.CheckUngrouped(f.void, in.Head.Size)); err != nil {
 		return nil, fmt.Errorf("--void: %w", err)
 	}
 	logged, err := in.ChangesAt(cmd.Context(), in.log, indexes)

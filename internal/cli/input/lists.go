@@ -35,9 +35,24 @@ var groupedRow = regexp.MustCompile(`(?im)^[ \t]*(?:AS)?[1-9]\d{0,2}(?:[,\x{a0}\
 func asList(file []byte) (string, error) {
 	text, err := asText(file)
 	if row := groupedRow.FindString(text); row != "" && strings.Contains(strings.TrimSpace(text), "\n") {
-		return "", fmt.Errorf("%.40q may be one number or several: remove each separator, or put a blank after it", strings.TrimSpace(row))
+		return "", groupedError(row)
 	}
 	return text, err
+}
+
+func groupedError(row string) error {
+	return fmt.Errorf("%.40q may be one number or several: remove each separator, or put a blank after it", strings.TrimSpace(row))
+}
+
+// CheckUngrouped refuses a flag's value that is a list of indexes, and also one index with thousands separators, in a log of this size.
+func CheckUngrouped(values []string, size uint64) error {
+	for _, value := range values {
+		words, _ := ReadList([]string{groupedRow.FindString(value)}) // That names no file.
+		if index, err := parseIndex(strings.Join(words, "")); err == nil && index < size {
+			return groupedError(value)
+		}
+	}
+	return nil
 }
 
 func asText(file []byte) (string, error) {

@@ -24,7 +24,7 @@ func TestATheftThatIsDatedBackInTheFileUndoesNoCertifiedExceptionUnasked(t *test
 	datedBack := fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %s}]}`, s.sellersKey.Public(), missed)
 	s.Refused(findings.UnmatchedRuling, []string{"entry " + genuine, "Nothing has been fenced"}, "--ruling", s.Ruling(datedBack))
 	for stands, decision := range map[bool][]string{true: {"--except", at(s.sellersKey, genuine)}, false: {"--void", genuine}} {
-		s.ruling = s.Ruling(datedBack)
+		s.Check(os.WriteFile(s.ruling, []byte(datedBack), 0o644))
 		s.rule(decision...)
 		s.wantStanding(missed, false)
 		s.wantStanding(genuine, stands)

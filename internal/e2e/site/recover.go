@@ -63,9 +63,19 @@ func (s *Site) GiveUp() string {
 	return s.Ruling(`{"give_up": ` + string(findings.Refusal.GiveUp) + "}\n")
 }
 
-// Ruling writes a ruling to a file, and returns its path.
-func (s *Site) Ruling(text string) string {
-	path := filepath.Join(s.TempDir(), "ruling.json")
+// Ruling writes a ruling to a new file, and returns its path.
+func (s *Site) Ruling(text string) string { return s.writeRuling(s.TempDir(), text) }
+
+// EditRuling is Ruling for one file that is edited each time, which takes back what it said before.
+func (s *Site) EditRuling(text string) string { return s.writeRuling(s.Dir, text) }
+
+// WithdrawRuling takes back all that was tried in the audit's directory.
+func (s *Site) WithdrawRuling() {
+	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.Ruling("{}"))
+}
+
+func (s *Site) writeRuling(dir, text string) string {
+	path := filepath.Join(dir, "ruling.json")
 	s.Check(os.WriteFile(path, []byte(text), 0o644))
 	return path
 }

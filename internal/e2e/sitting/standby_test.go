@@ -200,6 +200,7 @@ func TestAWaitingRecoveryDraftsUnderTheRulingAsItIsAmended(t *testing.T) {
 	testenv.Slow(t)
 	s := newTheft(t)
 	amended, ruling := s.rule(), s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, s.genuine))
+	s.WithdrawRuling()
 	w := s.startRecovering("--ruling", ruling, "--new-keys", s.TempDir())
 	s.Check(os.Rename(amended, ruling))
 	w.signFence()

@@ -23,6 +23,8 @@ type Setup struct {
 	Sources provenlog.Sources
 	// CutAt, if set, is the head that the trustees name where the answers settle none.
 	CutAt *checkpoint.Tree
+	// RulingFile is where the command's draft ruling was read, if it has one.
+	RulingFile string
 	// Irregular, if set, overrides a draft's decision on irregular changes.
 	Irregular findings.Decision
 	// Scan checks every byte of every source, and not just one good copy.

@@ -64,6 +64,11 @@ func (c Calendar) Between(since, until time.Time) (first, end uint64) {
 	return first, end
 }
 
+// IsWithin reports whether all of a period surely lies from one time to the end of another's second. Either may be zero.
+func IsWithin(p Period, since, until time.Time) bool {
+	return (since.IsZero() || !p.After.Before(since)) && (until.IsZero() || !p.Before.IsZero() && !p.Before.After(until))
+}
+
 // IndexAt turns a time into the index from which every later change is covered. It errs early, by as much
 // as the witnesses have thinned their history: the log reached until only after that time.
 func (k Book) IndexAt(since time.Time, size uint64) (from, until uint64, err error) {

@@ -31,7 +31,7 @@ func (all Statements) Amend(draft *ruling.Draft, step Step, c explain.Case) ([]r
 		}
 	}
 	for _, theft := range step.Stolen {
-		draft.SetStolen(theft.Key, theft.From)
+		draft.SetStolen(theft.Key, theft.From, c.Dates...)
 	}
 	draft.AddVoids(step.Void...)
 	for _, item := range step.Except {

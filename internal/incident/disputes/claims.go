@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
-	"meridian.example/cadastre/verdict"
 )
 
 // evidence is what the statements are weighed against.
@@ -92,7 +91,7 @@ func (e *evidence) draftFrom(st *Statement) {
 	for _, disowned := range st.dispute.NotMine {
 		change := e.logged[disowned.Index]
 		switch void := (rules.Void{Index: change.Index, ID: change.ID()}); {
-		case e.fallsByProof(change.Index):
+		case e.c.FallsByProof(change.Index):
 		case e.fallsWithKey(st, change):
 			st.disowned = append(st.disowned, ruling.Disowned{Void: void, Keys: e.ownKeys(st, change)})
 		default:
@@ -204,17 +203,4 @@ func (st *Statement) theftOf(key sig.PublicKey) *dispute.Theft {
 		return &st.dispute.Stolen[i]
 	}
 	return nil
-}
-
-// fallsByProof reports whether all of a change falls for a reason that no ruling gave. If a ruling
-// takes that reason away, the audit lists the change as revived, and a recovery waits for a decision.
-func (e *evidence) fallsByProof(index uint64) bool {
-	change := e.c.Skipped(index)
-	if change == nil || len(change.Skipped) > 0 {
-		return false
-	}
-	if change.Earlier || change.Class != verdict.Dependent {
-		return change.Earlier || change.Class.IsUnexplained() || change.Forged != rules.None
-	}
-	return !slices.ContainsFunc(change.Causes, func(cause uint64) bool { return !e.fallsByProof(cause) })
 }

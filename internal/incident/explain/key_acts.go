@@ -83,6 +83,8 @@ type Acts struct {
 	FalselyNamed int `json:"falsely_named,omitempty"`
 	// Unread is set if some entries are in no source. Nobody can tell who signed those.
 	Unread bool `json:"unread,omitempty"`
+
+	selection Selection
 }
 
 // Signed gives each selected change to take, oldest first. It reads the true log,
@@ -92,7 +94,7 @@ func (c Case) Signed(ctx context.Context, s *state.State, log Log, selection Sel
 	if err != nil {
 		return nil, err
 	}
-	acts := &Acts{Key: selection.Key, Role: c.roleIn(s, selection.Key), Ops: map[string]int{}, Unread: len(c.Missing)+len(c.Lost) > 0}
+	acts := &Acts{selection: selection, Key: selection.Key, Role: c.roleIn(s, selection.Key), Ops: map[string]int{}, Unread: len(c.Missing)+len(c.Lost) > 0}
 	// The list has nil for a false signature.
 	pick := func(list []*Act, index uint64, b []byte) []*Act {
 		change := selection.match(b)

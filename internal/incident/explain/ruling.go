@@ -4,9 +4,10 @@ import (
 	"errors"
 	"fmt"
 
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/sig"
 )
 
 // A Rule is what a ruling is to say of a selection.
@@ -30,6 +31,7 @@ type Drafter struct {
 	rule   Rule
 	ruling *ruling.Draft
 	size   uint64
+	dates  []findings.Date
 	// final reports whether no ruling can make the change at an index stand again.
 	final func(index uint64) bool
 	acts  []*Act
@@ -37,7 +39,7 @@ type Drafter struct {
 
 // NewDrafter returns one that amends ruling.
 func (c Case) NewDrafter(rule Rule, ruling *ruling.Draft) *Drafter {
-	return &Drafter{rule: rule, ruling: ruling, size: c.Head.Size, final: c.setAsideEarlier}
+	return &Drafter{rule: rule, ruling: ruling, size: c.Head.Size, dates: c.Dates, final: c.setAsideEarlier}
 }
 
 func (c Case) setAsideEarlier(index uint64) bool {
@@ -66,9 +68,32 @@ func (d *Drafter) Add(act *Act) error {
 	return nil
 }
 
-// Amend changes the ruling, and says in words how.
-func (d *Drafter) Amend(key sig.PublicKey) (string, error) {
-	draft := d.ruling
+// checkTimes refuses to name a change that may lie outside the selection's times. A search errs wide, which is
+// safe for the start of a theft. But an exception would let a theft stand, and a void would undo an honest change.
+func (d *Drafter) checkTimes(selection Selection) error {
+	var doubtful []uint64
+	for _, act := range d.acts {
+		if d.rule != Stolen && !dating.IsWithin(act.When, selection.Since, selection.Until) {
+			doubtful = append(doubtful, act.Index)
+		}
+	}
+	if len(doubtful) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the witnesses' checkpoints do not show whether %s came within those times, so the ruling is unchanged: "+
+		"list the changes without --rule, ask the key's owner, and select by --from and --to in place of --since and --until", Entries(doubtful))
+}
+
+// Amend changes the ruling, and says in words how. acts sums up the selection, unless no key was asked about.
+func (d *Drafter) Amend(acts *Acts) (string, error) {
+	var selection Selection
+	if acts != nil {
+		selection = acts.selection
+	}
+	if err := d.checkTimes(selection); err != nil {
+		return "", err
+	}
+	draft, key := d.ruling, selection.Key
 	if d.rule == Void {
 		return d.void(draft)
 	}
@@ -87,7 +112,7 @@ func (d *Drafter) Amend(key sig.PublicKey) (string, error) {
 	if len(d.acts) > 0 {
 		from = d.acts[0].Index
 	}
-	draft.SetStolen(key, from)
+	draft.SetStolen(key, from, d.dates...)
 	return fmt.Sprintf("The key is stolen from entry %d on. That takes all that it signed from there, selected or not, but for %d exception(s).", from, len(draft.TheftOf(key).Except)), nil
 }
 

@@ -51,7 +51,7 @@ func TestAnUnusableRulingFencesNothing(t *testing.T) {
 	mistyped := &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key("typo").Public(), From: &first}}}
 	s.options.Ruling = mistyped
 	_ = s.fencesNothing("never names this key")
-	s.options.Ruling = &ruling.Draft{Void: []ruling.DraftVoid{{Index: &beyond}}}
+	s.options.Ruling = &ruling.Draft{Stolen: mistyped.Stolen, Void: []ruling.DraftVoid{{Index: &beyond}}}
 	_ = s.fencesNothing("no change there")
 	s.options.Ruling = new(ruling.Draft)
 	s.signFenceInPlace()

@@ -43,7 +43,8 @@ func (ds drafts) noteDraft(record *trust.Record, ruling ruling.Draft) error {
 	if err := ds.dir.write(rulingFile, file); err != nil {
 		return err
 	}
-	return ds.dir.writeIntent(intent{ruling, record.Digest()})
+	last, _ := ds.dir.readIntent() // If that is damaged, the flag must be given again.
+	return ds.dir.writeIntent(intent{ruling, last.ByFlag && last.Ruling.Irregular == ruling.Irregular, record.Digest()})
 }
 
 // rulingOf returns the ruling that a record was drafted from. For a record that was drafted

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/ceremony"
@@ -106,7 +105,6 @@ func (d *draftReview) reconsider(ctx context.Context) error {
 	if record == nil || !record.GivesUp() && record.Adopted.IsZero() {
 		return nil
 	}
-	ruling := d.view.drafts().rulingOf(record)
 	why, hasVerdicts := "", !record.Adopted.IsZero() && d.view.search().HoldsVerdicts(ctx)
 	var err error
 	if hasVerdicts {
@@ -121,11 +119,7 @@ func (d *draftReview) reconsider(ctx context.Context) error {
 		d.log.Printf("WARNING: the record has been signed, so it stays as it is, though now %s. Keep the sources: they are the only evidence of what is lost", why)
 		return nil
 	}
-	if hasVerdicts {
-		ruling.AdoptQuarantine = entry.Hash{}
-		d.asked.ruling = &ruling
-	}
-	d.kept.record = nil
+	d.kept.record, d.asked.hasVerdicts = nil, hasVerdicts
 	d.redraft(record, "since "+why)
 	return d.asked.checkDraftable()
 }

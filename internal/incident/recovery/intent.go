@@ -4,20 +4,52 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"time"
 
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
+
+// A plan is what one run says of the ruling. It is fixed before the run's first step.
+type plan struct {
+	// ruling is the file, or nil, and irregular is the flag.
+	ruling    *ruling.Draft
+	irregular findings.Decision
+	// earlierFlag is the decision on irregular changes, if an earlier run's flag made the last one.
+	earlierFlag findings.Decision
+}
+
+func newPlan(o *Options, dir directory) plan {
+	p := plan{ruling: o.Ruling, irregular: o.Irregular}
+	if last, _ := dir.readIntent(); last.ByFlag { // updateIntent reports damage
+		p.earlierFlag = last.Ruling.Irregular
+	}
+	return p
+}
+
+// rulingOver returns what the plan makes of an earlier ruling. A file replaces all that a file has said, and a flag only its decision.
+func (p plan) rulingOver(earlier ruling.Draft) ruling.Draft {
+	asked := *cmp.Or(p.ruling, &earlier)
+	if asked.Irregular == "" && earlier.Irregular == p.earlierFlag {
+		asked.Irregular = p.earlierFlag
+	}
+	asked.Irregular = cmp.Or(p.irregular, asked.Irregular)
+	return asked
+}
+
+// fileDecides is the file's decision on irregular changes, if any.
+func (p plan) fileDecides() findings.Decision { return cmp.Or(p.ruling, new(ruling.Draft)).Irregular }
 
 // An intent is what the operator has last asked for. A draft cannot say that: there is none before the fence, it may be
 // deleted, and the run that was to replace it may be refused or killed. See journal/intent.md.
 type intent struct {
 	// Ruling is the last one that was given, with the last decision on irregular changes.
 	Ruling ruling.Draft `json:"ruling"`
+	// ByFlag says that --irregular gave that decision, so that it outlasts the file.
+	ByFlag bool `json:"by_flag,omitempty"`
 	// Draft is the digest of the last record that was drafted or taken up.
 	Draft trust.Hash `json:"draft,omitzero"`
 }
@@ -49,18 +81,19 @@ func (d directory) writeIntent(next intent) error {
 }
 
 // updateIntent saves what this run is given, before anything can refuse it.
-func (q *request) updateIntent() error {
+func (q *request) updateIntent(file string) error {
 	last, err := q.view.dir.readIntent()
 	if err != nil && q.ruling == nil {
 		return fmt.Errorf("%w. It has this recovery's ruling, so %s", err, giveRulingAgain)
 	}
-	q.intent = intent{q.rulingOver(last.Ruling), last.Draft}
+	q.intent = intent{q.rulingOver(last.Ruling), q.irregular != "" || last.ByFlag && q.fileDecides() == "", last.Draft}
 	if err := q.view.dir.writeIntent(q.intent); err != nil {
 		return err
 	}
 	// A file that has only, say, the entries to give up may have been written beside the ruling, and so withdraws nothing.
 	if q.ruling != nil && (q.ruling.RulesOnChanges() || q.ruling.Digest().IsZero()) {
-		return audit.NoteTriedRuling(string(q.view.dir), *q.ruling)
+		q.tried, err = audit.NoteTriedRuling(string(q.view.dir), audit.TriedRuling{Draft: *q.ruling, File: file})
+		return err
 	}
 	if q.tried, err = audit.ReadTriedRuling(string(q.view.dir), !q.view.dir.has(FenceFile)); err != nil {
 		return fmt.Errorf("%w. It says which ruling was last tried here, so %s", err, giveRulingAgain)
@@ -73,27 +106,32 @@ const giveRulingAgain = "give --ruling again, or for none a file that has only {
 // checkIntended must pass the ruling of any record that is to be drafted, or to get its first signature. It does
 // not put back a ruling that was left out, since only the operator knows whether that was a slip or a withdrawal.
 func (q *request) checkIntended(drafted ruling.Draft) error {
+	if file := q.fileDecides(); file != "" && q.irregular != "" && file != q.irregular {
+		return fmt.Errorf(`the ruling's file has "irregular": %q, and --irregular says %s: leave one of them out`, file, q.irregular)
+	}
 	intended := q.intent.Ruling
 	isEmpty := changedRuling(ruling.Draft{}, drafted) == ""
 	switch what := changedRuling(intended, drafted); {
 	case what == "":
 		return nil
-	case what == otherDecision:
+	case what == otherDecision && intended.Irregular != "":
 		return fmt.Errorf("this recovery was last given --irregular %s, and its draft has %s: give --irregular again", intended.Irregular, drafted.Irregular)
-	case isEmpty && !intended.RulesOnChanges(): // for want of its other items, a run stops by itself
+	case isEmpty && what != otherDecision && !intended.RulesOnChanges(): // for want of its other items, a run stops by itself
 		return nil
 	}
 	return fmt.Errorf("this recovery was last given another ruling than its record would now have, as %s shows: %s", q.view.dir.path(intentFile), giveRulingAgain)
 }
 
-// checkTried refuses to go on under another ruling than the last that an audit here has tried. A record without
-// it would certify the theft that it names, and only the operator knows whether it was left out on purpose.
+// checkTried refuses to go on without a decision that was tried here, and not taken back. A record without
+// it could certify a theft, and only the operator knows whether it was left out on purpose.
 func (q *request) checkTried(drafted ruling.Draft) error {
-	if !q.tried.IsLeftOutOf(drafted) {
+	leftOut := q.tried.LeftOutOf(drafted, q.view.chain.Effects())
+	if leftOut == "" {
 		return nil
 	}
 	return fmt.Errorf("a ruling was tried in %s (%s), and this recovery would go on without it, so whatever only that ruling undoes would stand. "+
-		"To recover under it, give its file with --ruling, and put any other items in that file. To withdraw it, first give --ruling a file that has only {}", string(q.view.dir), q.tried.Time.Format(time.RFC3339))
+		"To recover under it, give its file with --ruling, and put any other items in that file. "+
+		"To withdraw it, first run `cadastre audit` with this --dir, and give that --ruling with a file that has only {}", string(q.view.dir), leftOut)
 }
 
 // checkRuling must pass the ruling of a record that was drafted earlier, before that gets its first signature.

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -69,7 +70,7 @@ func TestARecoveryDoesNotForgetTheRulingThatWasTried(t *testing.T) {
 	if stolen := s.recover().Record.Ruling.Stolen; len(stolen) != 1 {
 		t.Errorf("the record rules %v stolen", stolen)
 	}
-	if left := must(audit.ReadTriedRuling(s.options.Dir, true)); left.IsLeftOutOf(ruling.Draft{}) {
+	if left := must(audit.ReadTriedRuling(s.options.Dir, true)); left.LeftOutOf(ruling.Draft{}, nil) != "" {
 		t.Error("the certified ruling would hold up the next recovery")
 	}
 }
@@ -148,5 +149,42 @@ func TestNoRunOffersARecordUnderAnotherRulingThanTheLastThatWasGiven(t *testing.
 				}
 			}
 		})
+	}
+}
+
+func TestAFileTakesBackTheDecisionOfAFileAndNotThatOfTheFlag(t *testing.T) {
+	l := newSharedLog(t)
+	l.round(l.unapprovedSale(), false)
+	l.save(l.in)
+	l.purpose = audit.ForOperator
+	l.examine(ruling.Draft{}, nil)
+	trustees := l.options.Signatures.AtHand
+	l.options.Ruling = &ruling.Draft{Irregular: findings.Keep}
+	l.draft()
+
+	l.options.Ruling, l.options.Signatures.AtHand = new(ruling.Draft), trustees
+	_, _ = l.refused(findings.UndecidedIrregular)
+	l.options.Ruling = nil
+	l.asksForRuling()
+	l.options.Ruling, l.options.Irregular = &ruling.Draft{Irregular: findings.Void}, findings.Keep
+	if _, err := recovery.Run(t.Context(), l.options); err == nil || !strings.Contains(err.Error(), "leave one of them out") {
+		t.Fatalf("the flag contradicts the file: %v", err)
+	}
+
+	l.options.Ruling = new(ruling.Draft)
+	l.draft()
+	l.options.Ruling, l.options.Irregular, l.options.Signatures.AtHand = l.barring("thief", true), "", trustees
+	for range 2 { // the second run finds it finished
+		if kept := l.recover().Record.KeptIrregular; kept != 1 {
+			t.Errorf("the record keeps %d", kept)
+		}
+	}
+}
+
+func TestARulingRevivesNothingBeyondTheLog(t *testing.T) {
+	s := startOnMirrors(t)
+	s.options.Ruling = &ruling.Draft{Revive: []uint64{s.Head.Size}}
+	if _, err := s.audit(t.Context()); err == nil || !strings.Contains(err.Error(), `check "revive"`) {
+		t.Errorf("the audit says: %v", err)
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/store/archive"
@@ -220,11 +219,12 @@ func (o *openStep) cosign(ctx context.Context, c *certificate.Certificate, saved
 
 // retireTriedRuling keeps the ruling of a certified record from holding up the next incident's recovery.
 func (o *openStep) retireTriedRuling() error {
-	if tried, _ := audit.ReadTriedRuling(string(o.dir), false); tried.IsLeftOutOf(o.view.drafts().rulingOf(o.record)) { // a damaged note is replaced
+	if tried, _ := audit.ReadTriedRuling(string(o.dir), false); tried.LeftOutOf(o.view.drafts().rulingOf(o.record), o.view.chain.Effects()) != "" { // a damaged note is replaced
 		o.log.Printf("WARNING: the signed record does not have the ruling that was last tried in %s. If that ruling is wanted, recover again with it, and with new keys", o.dir)
 		return nil
 	}
-	return audit.NoteTriedRuling(string(o.dir), ruling.Draft{})
+	_, err := audit.NoteTriedRuling(string(o.dir), audit.TriedRuling{})
+	return err
 }
 
 // replaceSeed gives a seed that was written again the checkpoint of the certificate that there is, and removes the damaged one.

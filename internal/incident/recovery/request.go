@@ -10,7 +10,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/baselist"
-	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/registry/found"
@@ -27,6 +26,7 @@ import (
 // a draft is given up: whatever the options leave out is then taken from that draft.
 type request struct {
 	view *view
+	plan
 
 	logKey      sig.PublicKey
 	config      *trust.Config
@@ -35,22 +35,24 @@ type request struct {
 	replicas    []string
 	rosterEpoch uint64
 	cutAt       *checkpoint.Tree
-	ruling      *ruling.Draft
-	irregular   findings.Decision
 	dropBases   baselist.Drop
+
+	// givenUp is the ruling of a draft that this run has given up, and hasVerdicts says that it need adopt no quarantine after all.
+	givenUp     ruling.Draft
+	hasVerdicts bool
 
 	// intent is what this run and those before it have asked for.
 	intent intent
 	// bases is what they have been told to drop, and have learnt of the vouches.
 	bases baselist.Plan
-	// tried is the ruling that was last tried in the directory, unless this run has replaced or withdrawn it.
+	// tried is what has been decided in the directory, by this run too, and not taken back.
 	tried audit.TriedRuling
 }
 
 func newRequest(o *Options, v *view) *request {
 	return &request{
-		view: v, logKey: o.LogKey.Public(), config: o.Config, pool: o.Pool, operators: o.Operators, replicas: o.Replicas,
-		rosterEpoch: o.RosterEpoch, cutAt: o.CutAt, ruling: o.Ruling, irregular: o.Irregular, dropBases: o.DropBases,
+		view: v, plan: newPlan(o, v.dir), logKey: o.LogKey.Public(), config: o.Config, pool: o.Pool, operators: o.Operators, replicas: o.Replicas,
+		rosterEpoch: o.RosterEpoch, cutAt: o.CutAt, dropBases: o.DropBases,
 	}
 }
 
@@ -62,12 +64,19 @@ func (q *request) auditor(purpose audit.Purpose) *audit.Auditor {
 }
 
 // nextRuling is the one that a new draft is to have.
-func (q *request) nextRuling() ruling.Draft { return q.rulingOver(ruling.Draft{}) }
+func (q *request) nextRuling() ruling.Draft {
+	next := q.rulingOver(q.givenUp)
+	if q.hasVerdicts {
+		next.AdoptQuarantine = entry.Hash{}
+	}
+	return next
+}
 
 // checkDraftable refuses a request from which no record may be drafted, whatever the log holds.
 func (q *request) checkDraftable() error {
 	_, _, err := q.checkNewKeys(nil)
-	return cmp.Or(q.checkIntended(q.nextRuling()), err, q.checkTried(q.nextRuling()))
+	next := q.nextRuling()
+	return cmp.Or(q.checkIntended(next), next.CheckIsNew(q.view.chain.Effects()), err, q.checkTried(next))
 }
 
 // inheritOptions takes from a draft whatever the options leave out. A cut must be given again.
@@ -77,16 +86,7 @@ func (q *request) inheritOptions(record *trust.Record) {
 	if len(q.operators) == 0 {
 		q.operators = record.Operators
 	}
-	drafted := q.view.drafts().rulingOf(record)
-	q.ruling = cmp.Or(q.ruling, &drafted)
-	q.irregular = cmp.Or(q.irregular, q.ruling.Irregular, drafted.Irregular)
-}
-
-// rulingOver returns the ruling that the options ask for, with what they leave out taken from an earlier one.
-func (q *request) rulingOver(earlier ruling.Draft) ruling.Draft {
-	asked := *cmp.Or(q.ruling, &earlier)
-	asked.Irregular = cmp.Or(q.irregular, asked.Irregular, earlier.Irregular)
-	return asked
+	q.givenUp = q.view.drafts().rulingOf(record)
 }
 
 // chosenKeys returns the config and pool that the options ask for, with what they
@@ -131,11 +131,9 @@ func (q *request) checkNewKeys(audited *replay.Result) (trust.Config, entry.Setu
 	}
 	suspect := exposedKeys(q.view.chain)
 	var pending rules.Ruling
-	if q.ruling != nil {
-		for _, theft := range q.ruling.Stolen {
-			suspect[theft.Key] = true
-			pending.Stolen = append(pending.Stolen, rules.Theft{Key: theft.Key})
-		}
+	for _, theft := range q.nextRuling().Stolen {
+		suspect[theft.Key] = true
+		pending.Stolen = append(pending.Stolen, rules.Theft{Key: theft.Key})
 	}
 	keys := []sig.PublicKey{config.LogKey}
 	for _, c := range pool.Contacts {
@@ -236,7 +234,7 @@ const (
 // changedRuling names the part in which a ruling asks for something else than a record was drafted from.
 func changedRuling(asked, drafted ruling.Draft) string {
 	// A record that was drafted without a decision needed none.
-	if asked.Irregular != drafted.Irregular && asked.Irregular != "" && drafted.Irregular != "" {
+	if asked.Irregular != drafted.Irregular && drafted.Irregular != "" {
 		return otherDecision
 	}
 	if asked.Irregular = drafted.Irregular; asked.Digest() != drafted.Digest() {

@@ -43,12 +43,22 @@ func (d *Draft) TheftOf(key sig.PublicKey) *DraftTheft {
 }
 
 // SetStolen has a key stolen from an entry on, whatever start the draft gave it. Every decision on an entry stays.
-func (d *Draft) SetStolen(key sig.PublicKey, from uint64) {
+// dates are those of an audit. A start that they do not date may be an earlier one, so the new one counts as postponed.
+func (d *Draft) SetStolen(key sig.PublicKey, from uint64, dates ...findings.Date) {
+	if theft := d.TheftOf(key); theft != nil && theft.From != nil {
+		theft.Postponed = theft.Postponed || *theft.From < from
+	} else if theft != nil {
+		isNoEarlier := func(date findings.Date) bool { return date.Since.Equal(*theft.Since) && date.From >= from }
+		theft.Postponed = theft.Postponed || !slices.ContainsFunc(dates, isNoEarlier)
+	}
+	d.setStart(key, from)
+}
+
+func (d *Draft) setStart(key sig.PublicKey, from uint64) {
 	if d.TheftOf(key) == nil {
 		d.Stolen = append(d.Stolen, DraftTheft{Key: key})
 	}
 	theft := d.TheftOf(key)
-	theft.Postponed = theft.Postponed || theft.From != nil && *theft.From < from
 	theft.From, theft.Since = &from, nil
 	theft.addGenuine()
 	for _, index := range d.disownedAndLeft(theft, from) {
@@ -107,7 +117,7 @@ func (d *Draft) DateBack(key sig.PublicKey, from uint64, resolved rules.Ruling) 
 			from = min(from, resolved.Stolen[i].From)
 		}
 	}
-	d.SetStolen(key, from)
+	d.setStart(key, from)
 }
 
 // A Disowned is a change that a holder did not make.
@@ -184,10 +194,10 @@ func (d *Draft) voided() map[uint64]bool {
 	return named
 }
 
-func setOf(indexes []uint64) map[uint64]bool {
-	set := map[uint64]bool{}
-	for _, index := range indexes {
-		set[index] = true
+func setOf[T comparable](list []T) map[T]bool {
+	set := map[T]bool{}
+	for _, member := range list {
+		set[member] = true
 	}
 	return set
 }

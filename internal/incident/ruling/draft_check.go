@@ -46,6 +46,9 @@ func (d *Draft) CheckIndexes(tree *stitch.Tree, resolved rules.Ruling) error {
 			return fmt.Errorf(`the theft of %s now begins after entry %d, which its holder disowned: move that from "disowned" to "void", or take it out`, theft.Key, left[0])
 		}
 	}
+	if i := slices.IndexFunc(d.Revive, func(index uint64) bool { return index >= tree.Size() }); i >= 0 {
+		return fmt.Errorf(`the ruling revives entry %d, and the log has only %d: check "revive" against the findings`, d.Revive[i], tree.Size())
+	}
 	if d.VoidIrregular != nil {
 		if err := d.VoidIrregular.Check(tree.Size()); err != nil {
 			return fmt.Errorf(`the ruling's "void_irregular": %w`, err)
@@ -130,6 +133,14 @@ func (d *Draft) RefuseUnknownKeys(chain *trust.Chain, r *replay.Result) *finding
 	// A removed contact leaves a tombstone for ever.
 	holders, former := r.State.HoldersOf(stolen), r.State.FormerHoldersOf(stolen)
 	for _, theft := range d.Stolen {
+		// An identity is a hash, so nobody has it as a key, though anybody can list it among its contacts.
+		if holder, isHolder := r.State.Holder(entry.HolderID(theft.Key)); isHolder {
+			return &findings.Refusal{
+				Cause:  findings.UnmatchedRuling,
+				Reason: fmt.Sprintf("the ruling names %s as stolen, which is no key, but the identity of the holder %.80q", theft.Key, holder.Handle()),
+				WayOn:  fmt.Sprintf("Name the key in its place, which `cadastre explain key:holder:%s` shows.", theft.Key),
+			}
+		}
 		wasContact := len(holders[theft.Key])+len(former[theft.Key]) > 0
 		if !theft.Unused && !wasContact && !heldARole(chain, theft.Key) && !namedInRemarksOrVerdicts(r, theft.Key) {
 			return &findings.Refusal{
@@ -155,7 +166,7 @@ func heldARole(chain *trust.Chain, key sig.PublicKey) bool {
 // that the ruling or the rules did not let stand as it was.
 func namedInRemarksOrVerdicts(r *replay.Result, key sig.PublicKey) bool {
 	names := func(a replay.Action) bool {
-		return slices.Contains(a.Signers, key) || a.Change != nil && bytes.Contains(a.Change.Bytes(), key[:])
+		return slices.Contains(a.Signers, key) || a.Change != nil && slices.Contains(keysIn(a.Change), key)
 	}
 	for line := range r.Ledger.Lines(0) {
 		if names(line.Action()) {
@@ -168,4 +179,30 @@ func namedInRemarksOrVerdicts(r *replay.Result, key sig.PublicKey) bool {
 		}
 	}
 	return false
+}
+
+// keysIn returns the keys in whose names a change is signed, and those that it names as contacts.
+func keysIn(change *entry.Change) (keys []sig.PublicKey) {
+	for _, signature := range change.Signatures {
+		keys = append(keys, signature.Key)
+	}
+	switch op := change.Op.(type) {
+	case *entry.Enrol:
+		for _, contact := range op.Setup.Contacts {
+			keys = append(keys, contact.Key)
+		}
+	case *entry.AddContact:
+		keys = append(keys, op.Contact.Key)
+	case *entry.RemoveContact:
+		keys = append(keys, op.Key)
+	case *entry.SetRole:
+		keys = append(keys, op.Key)
+	case *entry.SetDetails:
+		keys = append(keys, op.Key)
+	case *entry.BindKeys:
+		for _, binding := range op.Bindings {
+			keys = append(keys, binding.Key)
+		}
+	}
+	return keys
 }

@@ -1,0 +1,362 @@
+package rulings
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/sig"
+)
+
+const salesOnTrial = 5
+
+// decisions are what people have decided about the seller's sales, which are numbered from 0, and about one irregular sale.
+type decisions struct {
+	// start is the first sale that the thief signed, or salesOnTrial. postponed says that the trustees have moved it on.
+	start           int
+	postponed       bool
+	genuine, voided [salesOnTrial]bool
+	irregular       findings.Decision
+}
+
+func (d *decisions) hasTheft() bool { return d.start < salesOnTrial }
+
+func (d *decisions) stands(sale int) bool {
+	return !d.voided[sale] && (sale < d.start || d.genuine[sale])
+}
+
+func (d *decisions) setStart(sale int) {
+	d.start, d.postponed = sale, d.postponed || d.hasTheft() && sale > d.start
+}
+
+// A trial is an inquest in which people take steps at random.
+type trial struct {
+	*inquest
+	dice      *rand.Rand
+	decided   decisions
+	sold      []string
+	logged    [][]byte
+	disputes  []string
+	irregular uint64
+	isFenced  bool
+}
+
+func newTrial(t *testing.T, seed uint64) *trial {
+	s := &trial{inquest: newInquest(t), dice: rand.New(rand.NewPCG(seed, 0)), decided: decisions{start: salesOnTrial}}
+	c := s.Client()
+	other, othersKey := s.Enrol(c, "OTHER")
+	s.Allocate(c, other, othersKey, "100.65.0.0/24")
+	// The buyer makes the seller's identity look like a key, if its digits can be one.
+	_, _ = c.Do(s.Context(), &entry.AddContact{Holder: s.buyer, Contact: entry.Contact{Key: sig.PublicKey(s.seller), Roles: entry.RoleManage}}, site.Keys{s.buyersKey})
+	for range salesOnTrial {
+		index, logged := s.sellAndKeep()
+		s.sold, s.logged = append(s.sold, index), append(s.logged, logged)
+	}
+	for _, sale := range s.sold {
+		s.disputes = append(s.disputes, s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, sale)))
+	}
+	s.StopReplicas()
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		sale := &entry.Transfer{From: other, To: s.buyer, Range: site.Block("100.65.0.0/24"), Expires: uint64(time.Now().Add(time.Hour).Unix())}
+		s.irregular = site.Must(in.Log(sale, site.Keys{othersKey, s.buyersKey})).Index
+	})
+	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	return s
+}
+
+// sellAndKeep is sell by the seller's key, and returns the entry's bytes too.
+func (s *inquest) sellAndKeep() (index string, logged []byte) {
+	s.sales++
+	sale := &entry.Transfer{From: s.seller, To: s.buyer, Range: site.Block(fmt.Sprintf("100.64.%d.0/24", s.sales))}
+	r := site.Must(s.Client().Do(s.Context(), sale, site.Keys{s.sellersKey, s.buyersKey, s.Registrar()}))
+	return fmt.Sprint(r.Index), r.Entry
+}
+
+func (s *inquest) logAgain(logged []byte) {
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) { s.Check(in.Raw(logged)) })
+}
+
+func indexOf(text string) uint64 { return site.Must(strconv.ParseUint(text, 10, 64)) }
+
+// edit changes the ruling's file by hand.
+func (s *inquest) edit(change func(*ruling.Draft)) {
+	var draft ruling.Draft
+	if file, err := os.ReadFile(s.ruling); err == nil {
+		draft = site.Must(ruling.ParseDraft(file))
+	}
+	change(&draft)
+	s.Check(os.WriteFile(s.ruling, site.Must(json.Marshal(draft)), 0o644))
+}
+
+// try runs a step, which must exit with this status. It may first be killed before it writes the ruling.
+func (s *trial) try(status int, args ...string) {
+	s.Helper()
+	args = append(args, "--dir", s.AuditDir, "--ruling", s.ruling)
+	if s.dice.IntN(6) == 0 {
+		before := map[string][]byte{s.ruling: nil, filepath.Join(s.AuditDir, workdir.TriedRulingFile): nil}
+		for path := range before {
+			before[path], _ = os.ReadFile(path)
+		}
+		s.Text(args...)
+		for path, file := range before {
+			if s.Check(os.RemoveAll(path)); file != nil {
+				s.Check(os.WriteFile(path, file, 0o644))
+			}
+		}
+	}
+	out, got := s.Text(args...)
+	if got != status {
+		s.Fatalf("under %+v, %v exits %d, want %d:\n%s", s.decided, args, got, status, out)
+	}
+	if status == 0 || status == 6 {
+		s.wantVerdicts(args)
+	}
+}
+
+func (s *trial) wantVerdicts(after any) *findings.Findings {
+	s.Helper()
+	f := site.Must(findings.Read(s.AuditDir))
+	for sale, index := range s.sold {
+		if stands := f.Skipped(indexOf(index)) == nil; stands != s.decided.stands(sale) {
+			s.Fatalf("after %v, entry %s stands: %t, but people decided %+v\n%s", after, index, stands, s.decided, site.Must(os.ReadFile(s.ruling)))
+		}
+	}
+	return f
+}
+
+// say gives the trustees' decision on a sale to either of the commands that take one.
+func (s *trial) say(status int, rule string, sale int) {
+	s.Helper()
+	switch index := s.sold[sale]; {
+	case s.dice.IntN(2) == 0:
+		s.try(status, "explain", fmt.Sprint("key:", s.sellersKey.Public()), "--from", index, "--to", index, "--rule", rule)
+	case rule == "void":
+		s.try(status, "rule", "--void", index)
+	default:
+		s.try(status, "rule", "--"+rule, at(s.sellersKey, index))
+	}
+}
+
+func (s *trial) takeStep() {
+	d, sale := &s.decided, s.dice.IntN(salesOnTrial)
+	switch s.dice.IntN(10) {
+	case 0:
+		d.setStart(sale)
+		s.say(0, "stolen", sale)
+	case 1:
+		if sale < d.start || d.voided[sale] {
+			s.say(1, "except", sale)
+			break
+		}
+		d.genuine[sale] = true
+		s.say(0, "except", sale)
+	case 2:
+		if !s.isFenced {
+			s.logAgain(s.logged[sale])
+		}
+		d.voided[sale], d.genuine[sale] = true, false
+		s.say(0, "void", sale)
+	case 3, 4:
+		s.dispute(sale)
+	case 5:
+		s.try(2, "rule", "--stolen", fmt.Sprint(s.seller, "@", s.sold[sale]))
+	case 6:
+		s.postponeByHand(sale)
+	case 7:
+		s.edit(func(file *ruling.Draft) {
+			file.Void = slices.DeleteFunc(file.Void, func(v ruling.DraftVoid) bool { return *v.Index == indexOf(s.sold[sale]) })
+		})
+		d.voided[sale] = false
+	case 8:
+		s.answerInAnotherFile()
+	case 9:
+		s.draftAndThinkAgain()
+	}
+}
+
+func (s *trial) dispute(sale int) {
+	d, status := &s.decided, 0
+	if d.postponed && sale < d.start {
+		status = 6
+	} else if !d.postponed {
+		d.start = min(d.start, sale)
+	}
+	s.try(status, "rule", s.disputes[sale])
+}
+
+// postponeByHand moves the start on in the file, or first dates the theft there by a time.
+func (s *trial) postponeByHand(sale int) {
+	d := &s.decided
+	if !d.hasTheft() {
+		s.edit(func(file *ruling.Draft) {
+			file.Stolen = []ruling.DraftTheft{{Key: s.sellersKey.Public(), Since: new(time.Now().AddDate(-1, 0, 0))}}
+		})
+		d.start, d.postponed = sale, true
+		s.say(0, "stolen", sale)
+	} else if sale > d.start && !slices.Contains(d.genuine[d.start:sale], true) {
+		s.edit(func(file *ruling.Draft) { file.Stolen[0].From = new(indexOf(s.sold[sale])) })
+		d.setStart(sale)
+	}
+	s.dispute(s.dice.IntN(salesOnTrial))
+}
+
+// answerInAnotherFile keeps the irregular sale in a file that lacks the theft, and then withdraws that as the refusal says.
+func (s *trial) answerInAnotherFile() {
+	if !s.decided.hasTheft() {
+		return
+	}
+	answer := s.Ruling(fmt.Sprintf(`{"keep": [%d]}`, s.irregular))
+	if s.dice.IntN(2) == 0 {
+		s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", answer)
+	}
+	s.wantRecovery(1, "the theft of "+s.sellersKey.Public().String(), "--ruling", answer)
+	s.WithdrawRuling()
+	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling)
+}
+
+func (s *inquest) wantRecovery(status int, words string, flags ...string) {
+	s.Helper()
+	out, got := s.Text(s.RecoverArgs(flags...)...)
+	if got != status {
+		s.Fatalf("recover %v exits %d, want %d:\n%s", flags, got, status, out)
+	}
+	s.Expect(out, words)
+}
+
+// draftAndThinkAgain has a record drafted under some decision on the irregular sale, and takes that out of the file again.
+func (s *trial) draftAndThinkAgain() {
+	s.decideIrregular()
+	draft := slices.DeleteFunc(s.RecoverArgs("--ruling", s.ruling), func(arg string) bool { return arg == "--trustee-key" || slices.Contains(s.Keys.Trustees, arg) })
+	if !s.isFenced {
+		s.JSON(3, draft...)
+		for _, key := range s.Keys.Trustees[:3] {
+			s.must("trustee", "sign", filepath.Join(s.AuditDir, "fence"), "--trust", s.Trust, "--key", key, "--yes")
+		}
+	}
+	s.JSON(3, draft...)
+	s.isFenced = true
+	s.edit(func(file *ruling.Draft) { file.Irregular = "" })
+	s.wantRecovery(2, "nobody has decided", "--ruling", s.ruling)
+	s.wantRecovery(1, "--ruling")
+}
+
+func (s *trial) decideIrregular() {
+	s.decided.irregular = []findings.Decision{findings.Keep, findings.Void}[s.dice.IntN(2)]
+	s.edit(func(file *ruling.Draft) { file.Irregular = "" })
+	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling) // "keep" covers only what was listed
+	s.edit(func(file *ruling.Draft) { file.Irregular = s.decided.irregular })
+}
+
+func TestARecoveryCertifiesJustWhatPeopleDecided(t *testing.T) {
+	testenv.Slow(t)
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newTrial(t, seed)
+			for range 14 {
+				s.takeStep()
+			}
+			s.decideIrregular()
+			s.Recover(0, "--ruling", s.ruling)
+			if stands := s.wantVerdicts("the recovery").Skipped(s.irregular) == nil; stands != (s.decided.irregular == findings.Keep) {
+				t.Errorf("the irregular sale stands: %t, but people decided to %s it", stands, s.decided.irregular)
+			}
+		})
+	}
+}
+
+func TestAHoldersIdentityIsNoStolenKey(t *testing.T) {
+	s := newInquest(t)
+	sale := s.sell(s.sellersKey)
+	s.rule("--void", sale) // so that a verdict has the identity's digits, and the change's context
+	s.wantStep(2, "identity of the holder \"SELLER\"", "--stolen", fmt.Sprint(s.seller, "@", sale))
+	for _, digits := range []fmt.Stringer{s.seller, s.Founding.Current().Context} {
+		s.edit(func(file *ruling.Draft) {
+			file.Stolen = []ruling.DraftTheft{{Key: site.Must(sig.ParsePublicKey(digits.String())), From: new(indexOf(sale))}}
+		})
+		s.Refused(findings.UnmatchedRuling, []string{digits.String(), "Nothing has been fenced"}, "--ruling", s.ruling)
+	}
+}
+
+func TestAnAnswerThatIsWrittenBesideTheRulingOrOverItDropsNoTheft(t *testing.T) {
+	s := newInquest(t)
+	coerced, theft := s.sell(s.sellersKey), s.sell(s.sellersKey)
+	s.rule("--stolen", at(s.sellersKey, theft))
+	lacks := "the theft of " + s.sellersKey.Public().String()
+	for _, answer := range []string{
+		`{"keep": [1]}`, `{"void": [{"index": ` + coerced + `}]}`, `{"void_irregular": {"first": 1, "end": 2}}`,
+		fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %s}]}`, s.buyersKey.Public(), theft),
+	} {
+		s.wantRecovery(1, lacks, "--ruling", s.Ruling(answer))
+	}
+	s.edit(func(file *ruling.Draft) {
+		*file = ruling.Draft{Void: []ruling.DraftVoid{{Index: new(indexOf(coerced))}}}
+	})
+	s.wantRecovery(1, lacks, "--ruling", s.ruling)
+	s.WithdrawRuling()
+	if s.Recover(0, "--ruling", s.ruling).Quarantined != 1 {
+		t.Error("the withdrawn theft counts, or the void does not")
+	}
+}
+
+func TestACopyThatIsLoggedAfterTheAuditDropsNoVoid(t *testing.T) {
+	s := newInquest(t)
+	coerced, logged := s.sellAndKeep()
+	theft := s.sell(s.sellersKey)
+	s.StopReplicas()
+	s.rule("--stolen", at(s.sellersKey, coerced))
+	s.logAgain(logged)
+	s.wantStep(0, "1 change voided by name", "--stolen", at(s.sellersKey, theft), "--void", coerced)
+	s.wantStanding(coerced, false)
+}
+
+func TestADisputeMovesBackNoStartThatWasPostponedFromATimeOrByHand(t *testing.T) {
+	for seed, hasTheft := range []bool{false, true} {
+		s := newTrial(t, uint64(seed))
+		if hasTheft {
+			s.dispute(0)
+		}
+		s.postponeByHand(3)
+		s.dispute(1)
+	}
+}
+
+func TestTheLastIncidentsRulingIsRefused(t *testing.T) {
+	s := newInquest(t)
+	missed, theft := s.sell(s.sellersKey), s.sell(s.sellersKey)
+	s.rule("--stolen", at(s.sellersKey, theft))
+	s.Recover(0, "--ruling", s.ruling)
+	s.Recover(0, "--ruling", s.ruling) // That is the same recovery.
+	s.Serve()
+	s.NewAttempt("second")
+	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling)
+	s.wantStep(1, "earlier recovery certified", "--void", missed)
+	s.wantRecovery(1, "earlier recovery certified", "--ruling", s.ruling)
+	s.ruling = filepath.Join(t.TempDir(), "second.json")
+	s.rule("--void", missed)
+	s.Recover(0, "--ruling", s.ruling)
+}
+
+func TestAnIndexWithThousandsSeparatorsVoidsNothing(t *testing.T) {
+	s := newInquest(t)
+	s.StopReplicas()
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) { s.Check(in.Raw(slices.Repeat([][]byte{[]byte("junk")}, 1200)...)) })
+	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	if out, _, file := s.step("--void", "1,123"); file != "" || !strings.Contains(out, "one number or several") {
+		t.Errorf("the ruling is %q:\n%s", file, out)
+	}
+}
