@@ -196,7 +196,7 @@ func TestThreeSittingsInTurnGiveABaseThatLaterOnesStartFrom(t *testing.T) {
 
 	// Nothing has been logged since the newest base.
 	b.newestIs(fourth.Size, 0, 3, 4)
-	if idle := b.sit(0, 1); len(idle.Bases) > 0 {
+	if idle := b.sit(0, 0); len(idle.Bases) > 0 {
 		t.Errorf("a trustee signs %+v, which it did not compute", idle.Bases)
 	}
 }
