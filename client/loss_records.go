@@ -63,6 +63,9 @@ func (o *outlook) ofRecordOp(ctx context.Context, i int, op *entry.RecordOp) (lo
 	// A merge keeps the fields that it does not name, but only one from a routing command, or that Replaces, is meant for a record that has any.
 	whole := !op.IsMerge() || o.bundle[i].Keeps || op.Name.Kind != entry.KindHolding || !inforce.HasFields(given) && !o.bundle[i].Replaces
 	stays := func(name string) bool { value, named := given[name]; return value != "" || !named && !whole }
+	isSame := func(has map[string]string) func(string) bool {
+		return func(name string) bool { return given[name] == has[name] }
+	}
 	var pieces []state.Record
 	switch {
 	case op.IsMerge() && op.Name.Kind == entry.KindAssignment && o.bundle[i].MayReplace(): // it is meant for a record that exists
@@ -87,6 +90,8 @@ func (o *outlook) ofRecordOp(ctx context.Context, i int, op *entry.RecordOp) (lo
 		}
 		if lost := slices.DeleteFunc(slices.Sorted(maps.Keys(p.Fields)), stays); len(lost) > 0 {
 			loss.Overwrite = fmt.Sprintf("%s exists, and would lose its fields %q", op.Name, lost)
+		} else if replaced := slices.DeleteFunc(slices.Sorted(maps.Keys(p.Fields)), isSame(p.Fields)); whole && len(replaced) > 0 {
+			loss.Overwrite = fmt.Sprintf("%s exists, and would lose its values of %q", op.Name, replaced)
 		}
 	}
 	if op.Name.Kind != entry.KindHolding {

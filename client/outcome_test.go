@@ -125,8 +125,12 @@ func TestOnlyALaterChangeEndsANote(t *testing.T) {
 		t.Fatalf("settling an earlier change dropped the note: %v", err)
 	}
 	must(c.Submit(t.Context(), draft("10.1.0.16/28")))
+	if !noted() {
+		t.Fatal("a later change to another record dropped the note, so that a rerun would make a second change")
+	}
+	must(c.Submit(t.Context(), draft("10.1.0.0/24")))
 	if noted() {
-		t.Error("a later change to the same numbers left the note")
+		t.Error("a later change to the same record left the note")
 	}
 }
 

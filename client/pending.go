@@ -53,10 +53,27 @@ func (p Pending) Find(request entry.Hash) (*Change, error) {
 
 // MayBeOvertaken reports whether a later change was sent, and may be saved, that would write over a kept one.
 func (p Pending) MayBeOvertaken(kept *Change) (bool, error) {
-	notes, err := p.notes()
-	return slices.ContainsFunc(notes, func(later note) bool {
-		return note{Change: kept, id: kept.ID()}.overtakenBy(later.Change, 0) && mayUndo(later.Op, kept.Op)
-	}), err
+	later, errSingles := p.Changes()
+	batches, errBatches := p.Batches()
+	for _, batch := range batches {
+		for _, change := range batch.Changes {
+			later = append(later, &Change{Change: change})
+		}
+	}
+	n := note{Change: kept, id: kept.ID()}
+	return slices.ContainsFunc(later, func(change *Change) bool { return n.overtakenBy(change, 0) }), errors.Join(errSingles, errBatches)
+}
+
+// Awaiting returns the file of a kept change that op would write over, if there is one. That change may
+// still arrive, so an op which finds nothing to undo does not show that it has come to nothing.
+func (p Pending) Awaiting(op entry.Op) (path string, _ *Change) {
+	notes, _ := p.notes()
+	for _, n := range notes {
+		if overtakes(op, n.Op) {
+			return n.path, n.Change
+		}
+	}
+	return "", nil
 }
 
 // Has reports whether a change is kept, for any request. It was then sent before.
@@ -65,8 +82,8 @@ func (p Pending) Has(id entry.ID) (bool, error) {
 	return sent[id], err
 }
 
-// Settle forgets a change whose outcome is known. If it was saved, earlier ones about
-// the same thing go too: to ask for one of them after this is to ask for it afresh.
+// Settle forgets a change whose outcome is known. If it was saved, earlier ones that
+// it may write over go too: to ask for one of them after this is to ask for it afresh.
 func (p Pending) Settle(change *Change, saved bool) error {
 	return p.SettleMany([]*Change{change}, saved)
 }
@@ -116,12 +133,12 @@ type note struct {
 	path string
 }
 
-// overtakenBy reports whether a saved change is about the same thing, and later: it has a
+// overtakenBy reports whether a saved change may write over the noted one, and is later: it has a
 // higher stamp, or it made the log this size after the noted one was drafted. A change
 // that is kept under its own ID is never overtaken, since no request can mean another.
 func (n note) overtakenBy(saved *Change, size uint64) bool {
 	later := n.Stamp.Less(saved.Stamp) || n.Stamp.Seen < size
-	return later && sameObject(n.Change, saved) && saved.ID() != n.id && filepath.Base(n.path) != n.id.Short()+changeExt
+	return later && overtakes(saved.Op, n.Op) && saved.ID() != n.id && filepath.Base(n.path) != n.id.Short()+changeExt
 }
 
 // notes passes over a file that is damaged, which Find and Changes report.
@@ -182,15 +199,4 @@ func removeNote(path string) error {
 		return err
 	}
 	return durable.Reporting.SyncDir(filepath.Dir(path))
-}
-
-// sameObject reports whether two changes are about the same numbers, or about one
-// holder itself.
-func sameObject(a, b *Change) bool {
-	numbersA, hasA := entry.Addresses(a.Op)
-	numbersB, hasB := entry.Addresses(b.Op)
-	if hasA || hasB {
-		return hasA && hasB && numbersA.Overlaps(numbersB)
-	}
-	return slices.ContainsFunc(a.Op.Parties(), func(id entry.HolderID) bool { return slices.Contains(b.Op.Parties(), id) })
 }

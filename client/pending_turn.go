@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/retry"
 )
@@ -42,6 +44,23 @@ func (p Pending) TakeTurn(ctx context.Context, waiting func()) (end func(), err 
 			return nil, fmt.Errorf("locking %s: %w", p.dir, err)
 		}
 	}
+}
+
+// TakeTurnAt is TakeTurn among those who would create the same record or contact. The leader lets one
+// key send changes without waiting for their outcomes, so it would mix two that each found nothing there.
+func (p Pending) TakeTurnAt(ctx context.Context, op entry.Op, waiting func()) (end func(), err error) {
+	var object string
+	switch op := op.(type) {
+	case *entry.RecordOp:
+		object = op.Name.String()
+	case *entry.AddContact:
+		object = op.Contact.Key.String()
+	default:
+		return func() {}, nil
+	}
+	// Objects share 256 locks, so that the memory does not grow.
+	p.dir = filepath.Join(p.dir+".turns", entry.Sum("cadastre/turn/v1\n", []byte(object)).String()[:2])
+	return p.TakeTurn(ctx, waiting)
 }
 
 // signOfLife names an empty file. The directory's own time would not do, since every command's notes change that.

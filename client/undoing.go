@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"meridian.example/cadastre/entry"
@@ -22,12 +23,18 @@ func (c *Client) WrittenOver(ctx context.Context, saved *Change, index uint64) (
 
 // LaterWrite is WrittenOver among the entries that count. It returns the entry, or nil.
 func (c *Client) LaterWrite(ctx context.Context, saved *Change, index uint64, counts func(history.Item) bool) (*history.Item, error) {
-	var subject history.Subject
 	if numbers, ofNumbers := entry.Addresses(saved.Op); ofNumbers {
-		subject.Range = numbers
-	} else {
-		subject.Holder = saved.Parties()[0]
+		return c.laterWriteIn(ctx, history.Subject{Range: numbers}, saved, index, counts)
 	}
+	for _, party := range saved.Parties() {
+		if later, err := c.laterWriteIn(ctx, history.Subject{Holder: party}, saved, index, counts); later != nil || err != nil {
+			return later, err
+		}
+	}
+	return nil, nil
+}
+
+func (c *Client) laterWriteIn(ctx context.Context, subject history.Subject, saved *Change, index uint64, counts func(history.Item) bool) (*history.Item, error) {
 	for before := uint64(history.Newest); before > index; {
 		h, err := c.History(ctx, subject, before, history.MaxLimit)
 		if err != nil {
@@ -35,7 +42,7 @@ func (c *Client) LaterWrite(ctx context.Context, saved *Change, index uint64, co
 		}
 		for _, item := range h.Items {
 			isLater := item.Index > index && item.Change != nil && item.ID != saved.ID() && item.Standing != history.SetAside && counts(item)
-			if isLater && sameObject(&Change{Change: item.Change}, saved) && (mayUndo(item.Change.Op, saved.Op) || c.refiles(ctx, item.Change, saved.Op)) {
+			if isLater && (overtakes(item.Change.Op, saved.Op) || c.refiles(ctx, item.Change, saved.Op)) {
 				return &item, nil
 			}
 		}
@@ -48,7 +55,7 @@ func (c *Client) LaterWrite(ctx context.Context, saved *Change, index uint64, co
 func (c *Client) refiles(ctx context.Context, later *entry.Change, earlier entry.Op) bool {
 	erasure, isErasure := earlier.(*entry.Erase)
 	key, _ := contactWritten(later.Op)
-	if !isErasure || key == nil || len(later.Documents()) == 0 {
+	if !isErasure || key == nil || len(later.Documents()) == 0 || !sameObject(later.Op, earlier) {
 		return false
 	}
 	// An erasure names only the entry that brought its document. If that cannot be read, it may be this contact's.
@@ -64,14 +71,28 @@ func (c *Client) refiles(ctx context.Context, later *entry.Change, earlier entry
 	return erasedKey != nil && *erasedKey == *key || brought.Op.Code() == entry.CodeEnrol
 }
 
-// mayUndo reports whether the later of two operations on the same numbers or holder may write over what the earlier wrote.
-func mayUndo(later, earlier entry.Op) bool {
+// sameObject reports whether two operations are about the same numbers, or about one holder itself.
+func sameObject(a, b entry.Op) bool {
+	numbersA, hasA := entry.Addresses(a)
+	numbersB, hasB := entry.Addresses(b)
+	if hasA || hasB {
+		return hasA && hasB && numbersA.Overlaps(numbersB)
+	}
+	return slices.ContainsFunc(a.Parties(), func(id entry.HolderID) bool { return slices.Contains(b.Parties(), id) })
+}
+
+// overtakes reports whether the later of two operations may write over what the earlier wrote. Only
+// then can a command that is run again mean a new change, and not the one that it sent before.
+func overtakes(later, earlier entry.Op) bool {
+	if !sameObject(later, earlier) {
+		return false
+	}
 	switch later := later.(type) {
 	case *entry.Transfer:
 		return earlier.Code() != entry.CodeAddNumbers
 	case *entry.RecordOp:
 		earlier, ok := earlier.(*entry.RecordOp)
-		return ok && earlier.Name == later.Name && mayUndoInRecord(later, earlier)
+		return ok && earlier.Name == later.Name && overtakesInRecord(later, earlier)
 	case *entry.SetFields:
 		earlier, ok := earlier.(*entry.SetFields)
 		return ok && writeAFieldDifferently(later.Fields, earlier.Fields)
@@ -86,7 +107,7 @@ func mayUndo(later, earlier entry.Op) bool {
 	return laterWrites && earlierWrites && (laterKey == nil || earlierKey == nil || *laterKey == *earlierKey)
 }
 
-func mayUndoInRecord(later, earlier *entry.RecordOp) bool {
+func overtakesInRecord(later, earlier *entry.RecordOp) bool {
 	laterSet, laterIsSet := rules.SetChangeOf(rules.SetsVersion, later)
 	earlierSet, earlierIsSet := rules.SetChangeOf(rules.SetsVersion, earlier)
 	if laterIsSet && earlierIsSet {

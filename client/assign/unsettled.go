@@ -5,14 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
@@ -63,6 +66,7 @@ func (n notes) unsettled(holder entry.HolderID, found matching, rows []Row, opti
 			return false
 		}
 		stated, leftAlone := file.over(op)
+		leftAlone = leftAlone || file.forbidsPublishing(op)
 		takesKept := ofSync && (op.Action == entry.CodeDeleteRecord || file.lists(op))
 		if leftAlone && !stated && !takesKept {
 			return false
@@ -93,7 +97,9 @@ func (n notes) unsettled(holder entry.HolderID, found matching, rows []Row, opti
 // A say is what a file states of each record.
 type say struct {
 	// pieces are those that stay, and those that rows would create, which have no fields.
-	pieces  map[entry.Name][]statedPiece
+	pieces map[entry.Name][]statedPiece
+	// columns are the fields that the file has, and the run does not omit.
+	columns map[string]bool
 	options Options
 }
 
@@ -104,8 +110,11 @@ type statedPiece struct {
 }
 
 func newSay(found matching, rows []Row, options Options) say {
-	s := say{map[entry.Name][]statedPiece{}, options}
+	s := say{map[entry.Name][]statedPiece{}, map[string]bool{}, options}
 	for _, row := range rows {
+		for name := range row.Fields {
+			s.columns[name] = !slices.Contains(options.Omit, name)
+		}
 		want := options.selectFields(row)
 		for _, piece := range found.pieces[row.Range] {
 			s.pieces[piece.Name] = append(s.pieces[piece.Name], statedPiece{piece, true, false, want})
@@ -131,6 +140,21 @@ func (s say) canWrite(piece statedPiece, name string) bool {
 	status := func() []byte { return []byte(cmp.Or(piece.want["status"], piece.Fields["status"])) }
 	_, err := checkEdits([]Row{{Fields: field}}, s.options)
 	return err == nil && !fields.MayClaim(piece.Range.Family, entry.NewFields(field), status)
+}
+
+// forbidsPublishing reports whether op would put a value in the log, for good, that this run would refuse or has no column for.
+func (s say) forbidsPublishing(op *entry.RecordOp) bool {
+	fresh := op.Fields.Map()
+	maps.DeleteFunc(fresh, func(name, value string) bool {
+		return value == "" || slices.ContainsFunc(s.pieces[op.Name], func(piece statedPiece) bool { return piece.Fields[name] == value })
+	})
+	for name := range fresh {
+		if !s.columns[name] {
+			return true
+		}
+	}
+	_, err := checkEdits([]Row{{Fields: fresh}}, s.options)
+	return err != nil
 }
 
 // over reports whether op would alter anything that the file states, and anything that it leaves alone or could not write again.
@@ -179,7 +203,7 @@ func (u *UnsettledError) Settle(ctx context.Context, c *client.Client, keep func
 	open := map[entry.ID]bool{}
 	var unknown error
 	for i, r := range results {
-		if client.OutcomeOf(r.Err) == api.Unknown && (readErr != nil || !wasRefused(r) || canStillApply(u.Changes[i], pieces)) {
+		if client.OutcomeOf(r.Err) == api.Unknown && (readErr != nil || !wasRefused(r) || canStillApply(ctx, c, u.Changes[i], pieces)) {
 			open[u.Changes[i].ID()], unknown = true, fmt.Errorf("%s: %w", u.Changes[i].Op, r.Err)
 		}
 	}
@@ -214,19 +238,33 @@ func piecesOfRefused(ctx context.Context, c *client.Client, results []client.Res
 	return pieces, err
 }
 
-// canStillApply reports whether a change that the leader has just refused could pass later, as once a hold has ended. It cannot if its
-// record has been written since it was drafted. Nor can an edit or a deletion whose record is gone, since a new one would outrank it.
-func canStillApply(refused *client.Change, pieces map[entry.Name][]state.Record) bool {
+// canStillApply reports whether a change that the leader has just refused could pass later, as once a hold has ended. It cannot if a write to its
+// record since its drafting bars it. Nor can an edit or a deletion whose record is gone, since a new one would outrank it.
+func canStillApply(ctx context.Context, c *client.Client, refused *client.Change, pieces map[entry.Name][]state.Record) bool {
 	op, exists := refused.Op.(*entry.RecordOp), false
 	for _, piece := range pieces[op.Name] {
 		if !piece.Range.Overlaps(op.Addresses) {
 			continue
 		}
-		if exists = true; piece.Index >= refused.Stamp.Seen {
+		if exists = true; piece.Index >= refused.Stamp.Seen && bars(ctx, c, piece.Index, refused) {
 			return false
 		}
 	}
 	return exists || op.Action == entry.CodeCreateRecord
+}
+
+// bars reports whether the write at index is proven to keep a change out. One key's changes may follow each other unseen, in the order of their stamps.
+func bars(ctx context.Context, c *client.Client, index uint64, change *client.Change) bool {
+	logged, err := c.Entry(ctx, index)
+	if err != nil {
+		return false
+	}
+	write, err := entry.ParseChange(logged.Entry)
+	if err != nil {
+		return false
+	}
+	own := signers.Of(change.Change)
+	return !write.Stamp.Less(change.Stamp) || !slices.ContainsFunc(signers.Of(write), func(key sig.PublicKey) bool { return slices.Contains(own, key) })
 }
 
 func (u *UnsettledError) forgetAllBut(c *client.Client, open map[entry.ID]bool) error {

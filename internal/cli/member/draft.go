@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/outfile"
@@ -76,6 +79,13 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 		}
 	}
 	op := build(d)
+	if d.Keeps && d.Err == nil && f.out == "" {
+		endTurn, err := d.Client.Pending().TakeTurnAt(d.Ctx, op, func() {})
+		if err != nil {
+			return err
+		}
+		defer endTurn()
+	}
 	// Only the command's files tell a new request. The operation also differs
 	// once the registry has moved on, as when the numbers have a new holder.
 	if !d.isSettling() {
@@ -85,7 +95,7 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 		return d.sendAgain(s)
 	}
 	if d.Err != nil {
-		return d.Err
+		return d.unlessAwaited(op, d.Err)
 	}
 	if f.out != "" {
 		if err := d.Client.ProveParties(d.Ctx, client.Bundle{s.change}); err != nil {
@@ -93,7 +103,34 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 		}
 		return saveDraft(cmd, s.change, f.out)
 	}
-	return s.run(nil)
+	if err = s.run(nil); client.OutcomeOf(err) == api.Refused {
+		return d.unlessAwaited(op, err)
+	}
+	return err
+}
+
+// unlessAwaited turns a command's failure into an unknown outcome, if what it was to undo may still arrive.
+func (d *drafting) unlessAwaited(op entry.Op, failure error) error {
+	if op == nil || !undoes(op) {
+		return failure
+	}
+	path, earlier := d.Client.Pending().Awaiting(op)
+	if earlier == nil {
+		return failure
+	}
+	return writeError{&client.UnknownError{Change: earlier, Cause: fmt.Errorf("%s; but an earlier change may still arrive: %s. Settle it with `%s`, and then run this command again",
+		failure.Error(), earlier.Op, output.CommandLine("change", "submit", path))}}
+}
+
+// undoes reports whether op takes something away.
+func undoes(op entry.Op) bool {
+	switch op := op.(type) {
+	case *entry.RecordOp:
+		return op.Action == entry.CodeDeleteRecord || slices.Contains(slices.Collect(maps.Values(op.Fields.Map())), "")
+	case *entry.SetRole:
+		return !op.Grant
+	}
+	return op.Code() == entry.CodeRemoveContact
 }
 
 // isSettling reports whether the command only asks what became of its earlier run.

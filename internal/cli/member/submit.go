@@ -27,7 +27,7 @@ type submission struct {
 	request entry.Hash
 	// file is where the change is kept, if anywhere, and receipt where its receipt goes.
 	file, receipt string
-	// isRerun means that the change is the one which an earlier run of the same command line sent.
+	// isRerun means that the change was sent before, and its outcome stayed unknown.
 	isRerun bool
 }
 
@@ -37,6 +37,7 @@ func (s *submission) run(objection error) error {
 		return err
 	}
 	output.SurviveClosedOutput()
+	s.isRerun = s.isRerun || s.change.InDoubt
 	result, err := sending.One(s.cmd.Context(), s.cmd.ErrOrStderr(), s.client, s.request, s.change, objection)
 	if err != nil {
 		return err

@@ -6,15 +6,14 @@ import (
 	"crypto/elliptic"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"golang.org/x/crypto/ssh"
 
-	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/crypto/keyfile/keytext"
 	"meridian.example/cadastre/sig"
 )
@@ -58,22 +57,33 @@ func TestAKeyOfAnotherKindIsRefusedByItsKind(t *testing.T) {
 	}
 }
 
-func TestAPassphraseInUTF16LocksNoNewKeyAndStillOpensAnOldOne(t *testing.T) {
+func TestAPassphrasesWordsOpenItsKeyHoweverTheirFileIsSaved(t *testing.T) {
 	dir := t.TempDir()
-	wide, old, other := filepath.Join(dir, "passphrase"), filepath.Join(dir, "old"), filepath.Join(dir, "other")
-	must(0, os.WriteFile(wide, []byte("\xff\xfex\x00\r\x00\n\x00"), 0o600))
-	t.Setenv(PassphraseVariable, wide)
-	if _, err := New(filepath.Join(dir, "new"), false); !errors.Is(err, codec.ErrUTF16) {
-		t.Errorf("a new key: %v", err)
+	file, fresh, old := filepath.Join(dir, "passphrase"), filepath.Join(dir, "new"), filepath.Join(dir, "old")
+	const wide = "\xff\xfex\x00\r\x00\n\x00"
+	must(0, os.WriteFile(file, []byte(wide), 0o600))
+	t.Setenv(PassphraseVariable, file)
+	must(New(fresh, false))
+	must(0, os.WriteFile(old, must(keytext.Lock(example, []byte("\xff\xfex\x00\r\x00"))), 0o600)) // as release 0.17.0 did
+	if _, err := must(keytext.Parse(must(os.ReadFile(fresh)))).Unlock([]byte("x")); err != nil {
+		t.Errorf("a new key is not locked under the words: %v", err)
 	}
-	must(0, os.WriteFile(old, must(keytext.Lock(example, []byte("\xff\xfex\x00\r\x00"))), 0o600))
-	if key, err := ReadSecret(old); err != nil || key.Public() != example.Public() {
-		t.Errorf("a key that was locked under those bytes: %v", err)
+	for _, text := range []string{wide, "x\n"} {
+		must(0, os.WriteFile(file, []byte(text), 0o600))
+		if key, err := ReadSecret(old); err != nil || key.Public() != example.Public() {
+			t.Errorf("%q does not open a key that was locked under the bytes of UTF-16: %v", text, err)
+		}
 	}
-	must(0, os.WriteFile(other, must(keytext.Lock(example, []byte("x"))), 0o600))
-	if _, err := ReadSecret(other); !errors.Is(err, codec.ErrUTF16) {
-		t.Errorf("a key that was locked under that text: %v", err)
-	}
+}
+
+func FuzzReadTyped(f *testing.F) {
+	f.Add([]byte("caf\xe9\tcrème"))
+	f.Fuzz(func(t *testing.T, typed []byte) {
+		line, err := readTyped(bytes.NewReader(slices.Concat(typed, []byte("\r"))))
+		if !bytes.ContainsAny(typed, "\x03\x04\x15\x7f\b\r\n") && (err != nil || !bytes.Equal(line, typed)) {
+			t.Errorf("%q is read as %q: %v", typed, line, err)
+		}
+	})
 }
 
 func FuzzParse(f *testing.F) {

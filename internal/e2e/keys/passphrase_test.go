@@ -117,3 +117,17 @@ func TestAKeyUnderAnotherCipherIsRefusedWithAWayOn(t *testing.T) {
 		p.run(0, "", site.Program, "key", "protect", cipher)
 	}
 }
+
+func TestNoKeyIsLockedUnderLessThanWasTyped(t *testing.T) {
+	t.Parallel()
+	p := newPerson(t)
+	for name, typed := range map[string]string{"latin": "caf\xe9 cr\xe8me", "tab": "caf\tcrme", "cyrillic": "\xd0\xc1\xd2\xcf\xcc\xd8"} {
+		p.atTerminal(0, []string{"key", "new", name}, "slip\x15"+typed+"é\x7f", typed)
+		if p.run(0, "ssh-ed25519", "ssh-keygen", "-y", "-P", typed, "-f", name); p.isPlain(name) {
+			t.Errorf("%q writes a plain key", typed)
+		}
+	}
+	// Earlier releases locked such a key under the letters that the prompt kept.
+	p.atTerminal(0, []string{"key", "new", "locked"}, "caf crme", "caf crme")
+	p.atTerminal(0, []string{"key", "protect", "locked"}, "caf\xe9 cr\xe8me", "open sésame", "open sésame")
+}

@@ -36,7 +36,7 @@ func (d *Drafter) Contact(name string, key sig.PublicKey) (id entry.HolderID, co
 		}
 	}
 	d.Fail(precheck.Stopf("%s is not a contact of %s", key, name).Then("; to list them, run: cadastre lookup holder:" + name))
-	return id, contact
+	return holder.ID, state.Contact{Key: key}
 }
 
 // CommandToErase erases the personal data of a contact that has been removed.

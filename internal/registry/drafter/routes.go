@@ -16,6 +16,7 @@ type Routing struct {
 	// Record is set by Open.
 	Record *draft.Record
 	holder string
+	lacksRoute bool
 }
 
 // Routing acts for the named holder, or else for whoever holds the numbers.
@@ -33,9 +34,9 @@ func (r *Routing) Open(numbers number.Range) routes.Data {
 	return r.Record.WithoutEnded()
 }
 
-// Write gives fields of the record that was opened new values.
+// Write gives fields of the record that was opened new values. If there was nothing to remove, drafting has failed, and the result says what was meant.
 func (r *Routing) Write(values map[string]string) entry.Op {
-	if r.d.Err != nil {
+	if r.d.Err != nil && !r.lacksRoute {
 		return nil
 	}
 	op, err := r.Record.Write(values)
@@ -60,6 +61,7 @@ func (r *Routing) Add(prefix, origin string, maxLength int) map[string]string {
 func (r *Routing) Remove(prefix, origin string, maxLength int) map[string]string {
 	route, all := r.route(prefix, origin, maxLength)
 	if !slices.ContainsFunc(all, func(has routes.Route) bool { return has == route || maxLength == 0 && has.Origin == route.Origin }) {
+		r.lacksRoute = r.d.Err == nil
 		r.d.Fail(precheck.Stopf("there is no %s", route).Then("; to see what there is, run: cadastre lookup " + route.Prefix.String()))
 	}
 	return map[string]string{route.Field(): ""}

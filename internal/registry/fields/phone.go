@@ -41,7 +41,7 @@ func hasPhoneForm(text string) bool {
 }
 
 // inGroups is a number as France or North America writes it.
-var inGroups = regexp.MustCompile(`^(?:0\d(?:\.\d\d){4}|\d{3}(?:\)\pZ?|[\pZ.-])\d{3}[.-]\d{4}\b)`)
+var inGroups = regexp.MustCompile(`^(?:0\d(?:\.\d\d){4}|\d{3}(?:\)\pZ?|[\pZ.-])\d{3}[\pZ.-]\d{4}\b)`)
 
 // startsPhoneNumber reports whether text, which starts with a digit, starts with a phone number.
 func startsPhoneNumber(before, text string) bool {
