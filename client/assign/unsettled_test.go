@@ -165,10 +165,10 @@ func TestASyncSendsNoEarlierStepThatItsFileCannotPutRight(t *testing.T) {
 		"a deletion that loses a field with no column": {rowB, rowA + rowB, prune, omit, true},
 		"an edit that also publishes such a field":     {"10.1.0.0/28,NEW,private\n", rowA, Options{}, omit, true},
 		"a creation that publishes one":                {"10.1.2.0/28,C,private\n", "10.1.2.0/28,C,private\n", Options{}, omit, true},
-		"a withdrawn row that needed consent":          {"10.1.2.0/28,C,jo@example.net\n", rowA + rowB, Options{Publish: []string{"descr"}}, prune, false},
+		"a withdrawn row that needed consent":          {"10.1.2.0/28,C,jo@example.net\n", rowA + rowB, Options{Publish: []string{"descr"}}, prune, true},
 		"a withdrawn row with an omitted field":        {"10.1.2.0/28,C,private\n", rowA + rowB, Options{}, Options{Prune: true, Omit: omit.Omit}, true},
 		"a corrected value that needed consent":        {"10.1.0.0/28,A,jo@example.net\n", rowA + rowB, Options{Publish: []string{"descr"}}, Options{}, true},
-		"an edit of a record that is now to be pruned": {"10.1.0.0/28,A,jo@example.net\n", rowB, Options{Publish: []string{"descr"}}, prune, true},
+		"an edit of a record that is now to be pruned": {"10.1.0.0/28,A,jo@example.net\n", rowB, Options{Publish: []string{"descr"}}, prune, false},
 		"a removal of a field that the file keeps":     {emptied, emptied, Options{EmptyCells: RemoveFields}, Options{EmptyCells: KeepFields}, true},
 		"a deletion of a record that it keeps":         {rowB, rowB, prune, Options{}, true},
 		"an edit of an unlisted record":                {"10.1.0.0/28,NEW,a\n", rowB, Options{}, Options{}, false},
@@ -324,7 +324,9 @@ func TestAnEarlierDraftOfTheSameKeyDoesNotSettleARefusedStep(t *testing.T) {
 	s := newSyncer(t)
 	s.apply(s.plan(rowA, Options{}))
 	const name = "10.1.0.0/28"
-	earlier := s.draft(entry.CodeEditRecord, name, name, entry.Fields{}.With("descr", "b"))
+	record := entry.Name{Kind: entry.KindAssignment, Range: must(number.Parse(name))}
+	edit := &entry.RecordOp{Action: entry.CodeEditRecord, Holder: s.holder, Name: record, Addresses: record.Range, Fields: entry.Fields{}.With("descr", "b")}
+	earlier := &client.Change{Change: s.r.Change(edit, "ALICE")}
 	s.create("10.1.9.0/24") // so that the step has a later stamp
 	s.delay(s.plan(name+",MISTAKE,a\n", Options{}))
 	must(s.c.Submit(t.Context(), earlier))

@@ -39,7 +39,7 @@ func TestTheRoutesThatARecoveryWithdrawsOrRestoresAreListed(t *testing.T) {
 	result := l.Replay(t)
 	f := findingsOf(result)
 	f.AddRouting(result, nil, nil, nil)
-	want := "[{1.0.0.0/8 VICTIM [route 1.0.0.0/8 AS666] [route 1.0.0.0/8 AS1] 0} {2.0.0.0/8 VICTIM [] [route 2.0.0.0/8 AS1] 0} {3.0.0.0/8 VICTIM [route 3.0.0.0/8 AS666] [route 3.0.0.0/8 AS1] 0}]"
+	want := "[{1.0.0.0/8 VICTIM [route 1.0.0.0/8 AS666] [route 1.0.0.0/8 AS1] 0 0} {2.0.0.0/8 VICTIM [] [route 2.0.0.0/8 AS1] 0 0} {3.0.0.0/8 VICTIM [route 3.0.0.0/8 AS666] [route 3.0.0.0/8 AS1] 0 0}]"
 	if got := fmt.Sprint(f.Routing); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
@@ -58,7 +58,7 @@ func TestAForgedMergeIsListedAsWipingRoutesOnlyBeforeVersion5(t *testing.T) {
 	forged, _ := l.Add(create(entry.Fields{}.With("descr", "harmless").WithMergeFlag()), incidenttest.RegistrarsKey)
 
 	result := l.Replay(t)
-	for adopted, want := range map[uint64]string{forged: "[]", forged + 1: "[{1.0.0.0/8 VICTIM [] [route 1.0.0.0/8 AS1] 0}]"} {
+	for adopted, want := range map[uint64]string{forged: "[]", forged + 1: "[{1.0.0.0/8 VICTIM [] [route 1.0.0.0/8 AS1] 0 0}]"} {
 		f := findingsOf(result)
 		f.AddRouting(result, nil, []rules.Epoch{{Version: 4}, {Index: adopted, Version: 5}}, nil)
 		if got := fmt.Sprint(f.Routing); got != want {

@@ -14,8 +14,8 @@ import (
 type Routing struct {
 	d *Drafter
 	// Record is set by Open.
-	Record *draft.Record
-	holder string
+	Record     *draft.Record
+	holder     string
 	lacksRoute bool
 }
 
