@@ -23,6 +23,7 @@
 //   - `log/NNNNNN.hints`: Optional. Hints for that segment's chunks. It may be deleted at any time.
 //   - `log/tree`: The hashes of the sealed chunks, and the holes.
 //   - `log/NNNNNNN.tail`: A tail: entries from N × 65,536 on that are not sealed yet.
+//   - `log/NNNNNNN.tail.spare`: Optional. A backup's second copy of that file, which an audit reads if the first is damaged.
 //   - `documents/NNNNNN.pack`, `documents/erased`: Documents of segment N's entries, and what was erased.
 //   - `epochs/NNNNNN.record`: The record of epoch N, as in docs/spec/trust.md.
 //   - `checkpoint`: The newest fully cosigned checkpoint, as a signed note.

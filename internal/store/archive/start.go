@@ -84,7 +84,7 @@ func proveSeed(dir string, trusted *trust.Chain, epoch uint64) (*Proven, error) 
 		return nil, err
 	}
 	if from.Log.(*logstore.Copy).TailDamaged() {
-		return nil, errors.New("its log's tail is damaged; copy the seed again")
+		return nil, fmt.Errorf("its log's tail is damaged; copy the seed again, or in a backup copy log/*.tail%s over it", logstore.SpareSuffix)
 	}
 	if from.checkpoint == nil {
 		return from.proveOpening(trusted, epoch)

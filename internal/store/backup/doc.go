@@ -9,17 +9,17 @@
 // # What the check proves
 //
 //   - The files are exactly those in the manifest, and its signature is good.
-//   - The signer is given with `--signer`, as a replaced key must be, or is a registrar's that no recovery ruled
-//     stolen. That key must have the transfer role by the trustees' records and the backup's properly signed
-//     changes, and the registry must still show it. With no fresh answer, the check warns, and sets
-//     `signer_unconfirmed`.
+//   - The signer is given with `--signer`, as a replaced key must be. Or no recovery ruled it stolen, and it is a
+//     trustee's, an operator's in the latest recovery's record, or a registrar's. That key must have the transfer role
+//     by the trustees' records and the backup's properly signed changes, and the registry must still show it. Any other
+//     signer sets `signer_doubt`. With no fresh answer, the commands warn, and set `signer_unconfirmed`.
 //   - Its only holes (package archive) are those that the trustees gave up.
 //   - The checkpoint is fully cosigned, and every entry hashes into it. So the history is the witnessed one,
 //     whoever signed the manifest.
 //
-// It asks the registry whether a recovery has come since, and warns if it gets no answer. It also counts the
+// Both commands ask the registry, or else the witnesses, whether a recovery has come since. They also count the
 // documents that the log names and the backup lacks. It does not say whether the changes were authorized: that
-// takes an audit. With `--json`, both commands print `checkpoint`, `signer`, `files`, `bytes`,
+// takes an audit. With `--json`, both commands print `checkpoint`, `cosigned`, `signer`, `files`, `bytes`,
 // `missing_documents`, `missing_verdicts` and `before_recovery`. An absent document is missing unless the log
 // erases it, or a recovery quarantined its entry. The backup's own list of erasures does not count.
 //

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -82,6 +83,9 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	held, missing, err := fillPastErasures(ctx, from, to, key, held, pool)
 	if err != nil {
 		return nil, fmt.Errorf("copying %s: %w", from, err)
+	}
+	if err := logstore.WriteSpares(archive.LogDir(to)); err != nil {
+		return nil, err
 	}
 	summary, err := Sign(ctx, to, key)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/segment"
 )
@@ -32,6 +33,8 @@ type copiedTail struct {
 	first   uint64
 	entries []place
 	gaps    int
+	// isSpare says that the tail itself is damaged, and file is its spare.
+	isSpare bool
 }
 
 // A place locates one entry. Its offset is 0 if it has no frame.
@@ -76,11 +79,56 @@ func (c *Copy) openTails() error {
 		if err != nil {
 			c.unread = append(c.unread, err)
 		}
+		if err == nil && !t.isWhole(info.Size()) {
+			t = t.orSpare(path+SpareSuffix, room)
+		}
 		c.tails[chunk] = t
 		gaps += t.gaps
 		room -= info.Size()
 	}
 	return nil
+}
+
+// SpareSuffix marks a second copy of a tail. A segment stores the hashes of its tiles, so damage there costs one tile.
+// A tail stores none, so in a log's only copy one bad entry would leave all that follows it unproven.
+const SpareSuffix = ".spare"
+
+// WriteSpares copies the tails of a log that will not change again.
+func WriteSpares(dir string) error {
+	chunks, err := listTails(dir)
+	for _, chunk := range chunks {
+		path := filepath.Join(dir, tailName(chunk))
+		err = errors.Join(err, durable.Copy(path, path+SpareSuffix))
+	}
+	return err
+}
+
+func (t *copiedTail) intact() (frames int) {
+	for _, p := range t.entries {
+		if p.intact {
+			frames++
+		}
+	}
+	return frames
+}
+
+// isWhole reports whether intact frames for every position fill a file of this size.
+func (t *copiedTail) isWhole(size int64) bool {
+	return len(t.entries) > 0 && t.intact() == len(t.entries) && t.entries[len(t.entries)-1].end() == size
+}
+
+// orSpare returns the tail at path if that has more intact frames than t, and otherwise t.
+func (t *copiedTail) orSpare(path string, room int64) *copiedTail {
+	f, _, err := segment.OpenRegular(path)
+	if err != nil {
+		return t
+	}
+	spare := &copiedTail{file: f, first: t.first, isSpare: true}
+	if scanTail(upTo(f, min(room, maxTail)), t.first/segment.ChunkSize, spare.add) != nil || spare.intact() <= t.intact() {
+		t, spare = spare, t
+	}
+	_ = t.file.Close() // It was only read.
+	return spare
 }
 
 func (t *copiedTail) add(f frame) {
@@ -155,7 +203,7 @@ func (c *Copy) TailDamage() (damage []Range) {
 // TailDamaged reports whether an entry in a tail fails its checksum.
 func (c *Copy) TailDamaged() bool {
 	for _, t := range c.tails {
-		if slices.ContainsFunc(t.entries, func(p place) bool { return p.offset != 0 && !p.intact }) {
+		if t.isSpare || slices.ContainsFunc(t.entries, func(p place) bool { return p.offset != 0 && !p.intact }) {
 			return true
 		}
 	}
