@@ -147,6 +147,19 @@ func (l *Log) Relied() (chunks []uint64) {
 	return chunks
 }
 
+// ProveSpans reads the chunks with any of these entries, even if they are Kept, and notes their holes.
+func (l *Log) ProveSpans(ctx context.Context, spans []stitch.Span) error {
+	var chunks []uint64
+	for _, s := range stitch.Join(spans) {
+		for n := s.First / stitch.ChunkSize; n*stitch.ChunkSize < min(s.End, l.Tree.Size()); n++ {
+			if !l.read[n] {
+				chunks = append(chunks, n)
+			}
+		}
+	}
+	return l.prove(ctx, slices.Compact(chunks))
+}
+
 // RehashKept hashes these whole chunks of the own copy, and fetches again those that are damaged
 // or gone. It returns the entries of those that no source has.
 func (l *Log) RehashKept(ctx context.Context, chunks []uint64) (lost []stitch.Span, err error) {
@@ -172,6 +185,12 @@ func (l *Log) RehashKept(ctx context.Context, chunks []uint64) (lost []stitch.Sp
 	}
 	_ = group.Wait() // no hashing fails
 	slices.Sort(damaged)
+	// No later audit may skip these. Keeping one again takes its mark away.
+	for _, n := range damaged {
+		if err := own.MarkDamaged(n); err != nil {
+			return nil, err
+		}
+	}
 	again := l.Again()
 	if err := again.prove(ctx, damaged); err != nil {
 		return nil, err

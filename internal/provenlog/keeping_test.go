@@ -230,6 +230,11 @@ func TestRehashingMendsTheOwnCopyOrNamesTheLoss(t *testing.T) {
 	if len(rehash()) == 0 {
 		t.Error("damage that nobody can mend was not reported")
 	}
+	// The next recovery must meet the hole before it drafts its record.
+	next := m.open(t, own)
+	if must(t, next.ProveUnkept(t.Context())); len(next.NewHoles()) == 0 || SpansOf(next.NewHoles())[0].Len() == stitch.ChunkSize {
+		t.Errorf("a later audit finds the holes %v", SpansOf(next.NewHoles()))
+	}
 }
 
 func TestDirectoriesAreCopiedOnlyOnRequest(t *testing.T) {

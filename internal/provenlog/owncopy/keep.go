@@ -55,6 +55,7 @@ func (c *Copy) keepWhole(logSize, chunk uint64, root merkle.Hash, add func(*segm
 	}
 	if c.HasRoomFor(logSize, chunk) && c.create() == nil && segment.Append(archive.LogDir(c.dir), chunk, add) == nil {
 		c.noteHeld(chunk, root)
+		c.markMended(chunk)
 	}
 }
 

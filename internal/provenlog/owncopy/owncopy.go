@@ -8,9 +8,12 @@ package owncopy
 
 import (
 	"os"
+	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive"
@@ -36,6 +39,8 @@ type Copy struct {
 	// held has the hash that the segments claim for each whole chunk, and whole is where the last of those ends.
 	held  map[uint64]merkle.Hash
 	whole uint64
+	// damaged has those of the held chunks that are known not to match. What is left of them is still read.
+	damaged map[uint64]bool
 	// skeleton has the last, partial chunk and the hashes of all before it. It may be nil.
 	skeleton *logstore.Copy
 }
@@ -43,7 +48,7 @@ type Copy struct {
 // Open returns the copy in dir, which is made when something is first kept.
 func Open(dir string) *Copy {
 	log := archive.LogDir(dir)
-	c := &Copy{Limit: limitFromEnvironment(), dir: dir, segments: segment.NewDir(log), held: map[uint64]merkle.Hash{}}
+	c := &Copy{Limit: limitFromEnvironment(), dir: dir, segments: segment.NewDir(log), held: map[uint64]merkle.Hash{}, damaged: map[uint64]bool{}}
 	c.Free = func() uint64 { return freeAround(dir) }
 	c.create = sync.OnceValue(func() error { return archive.Create(dir) })
 	c.skeleton, _ = logstore.OpenCopy(log) // What cannot be read is fetched again.
@@ -60,7 +65,40 @@ func Open(dir string) *Copy {
 			}
 		}
 	}
+	marks, _ := os.ReadDir(filepath.Join(dir, damagedDir))
+	for _, mark := range marks {
+		if chunk, err := strconv.ParseUint(mark.Name(), 10, 64); err == nil {
+			c.damaged[chunk] = true
+		}
+	}
 	return c
+}
+
+// damagedDir has an empty file for each damaged chunk, named by its number.
+const damagedDir = "damaged"
+
+// MarkDamaged ends the copy's claim to a chunk, also for later runs, until that chunk is kept again.
+func (c *Copy) MarkDamaged(chunk uint64) error {
+	c.mu.Lock()
+	c.damaged[chunk] = true
+	c.mu.Unlock()
+	if err := durable.MkdirAll(filepath.Dir(c.markOf(chunk)), 0o755); err != nil {
+		return err
+	}
+	return durable.WriteFile(c.markOf(chunk), nil, 0o644)
+}
+
+func (c *Copy) markOf(chunk uint64) string {
+	return filepath.Join(c.dir, damagedDir, strconv.FormatUint(chunk, 10))
+}
+
+func (c *Copy) markMended(chunk uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.damaged[chunk] {
+		delete(c.damaged, chunk)
+		_ = os.Remove(c.markOf(chunk)) // A mark that stays costs one reading.
+	}
 }
 
 func (c *Copy) noteHeld(chunk uint64, root merkle.Hash) {
@@ -76,10 +114,11 @@ func (c *Copy) lookUp(chunk uint64) (merkle.Hash, *logstore.Copy) {
 	return c.held[chunk], c.skeleton
 }
 
-// Claims reports whether a whole chunk was kept under this hash. It reads nothing.
+// Claims reports whether a whole chunk was kept under this hash, and is not known to be damaged. It reads nothing.
 func (c *Copy) Claims(chunk uint64, root merkle.Hash) bool {
-	held, _ := c.lookUp(chunk)
-	return held == root && root != merkle.Hash{}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.held[chunk] == root && root != merkle.Hash{} && !c.damaged[chunk]
 }
 
 // Stored returns the copy's whole chunks.
