@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -290,17 +291,21 @@ func (m *monitor) outage(r *audit.Result) string {
 }
 
 // keepAuditing runs beside the follower, which must never pause. It checks the seals
-// that no run has checked, asks daily about the own copy, saves progress, and supplies the
+// that no run has checked, asks about the own copy daily and when mirrors report a loss, saves progress, and supplies the
 // mirrors with bases, until ctx ends or it returns an *Alarm.
 func (m *monitor) keepAuditing(ctx context.Context) error {
 	log := m.auditor.Log
 	m.auditor.Log = nil // its progress would drown the follower's lines
 	m.auditor.Purpose = audit.ForOldSeals
 	var partial partialAudits
-	supplier := newSupplier(&m.auditor, log)
+	supplier, losses := newSupplier(&m.auditor, log), lossWatch{pauses: retry.Doubling(firstRetry, lastRetry)}
 	for lastSaved := time.Now(); sleep.For(ctx, followEvery); {
 		behind := m.sealsBehind.Swap(false)
-		if !supplier.isWanted(ctx) && !behind && partial == 0 && time.Since(lastSaved) < saveEvery {
+		suspected := losses.isDue(time.Now(), func() bool { return m.mirrorsReportLoss(ctx) })
+		if suspected { // The audit then asks the sources about all of the own copy.
+			_ = os.Remove(filepath.Join(m.auditor.Dir, workdir.AskedFile)) // or else within a day
+		}
+		if !supplier.isWanted(ctx) && !suspected && !behind && partial == 0 && time.Since(lastSaved) < saveEvery {
 			continue
 		}
 		r, err := m.auditor.Run(ctx)
@@ -311,6 +316,9 @@ func (m *monitor) keepAuditing(ctx context.Context) error {
 		if err == nil && len(r.OnlyKept) > 0 {
 			log.Printf("WARNING: no source that answers holds %s whole, so keep %s, and start a mirror afresh with a backup that has them as its --seed",
 				findings.FirstFewSpans(r.Log.SpansOfChunks(r.OnlyKept)), filepath.Join(m.auditor.Dir, workdir.CopyDir))
+			if alarm := m.lossAlarm(ctx, r); alarm != nil {
+				return alarm
+			}
 		}
 		if err == nil && r.Findings.Refusal != nil && r.Findings.Refusal.Cause != findings.UndecidedIrregular {
 			err = r.Findings.Refusal
