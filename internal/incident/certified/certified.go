@@ -19,6 +19,9 @@ type History struct {
 	// Recovery is nil without a certificate.
 	Recovery *trust.Record
 	Verdicts *verdict.Store
+
+	// headIsWitnessed says that the certificate shows a quorum's cosignatures on that recovery's head.
+	headIsWitnessed bool
 }
 
 // Verify verifies a certificate, with the file of its verdicts if it lists none.
@@ -48,7 +51,7 @@ func (h *History) Add(trusted *trust.Chain, path string, c *certificate.Certific
 	if h.Recovery != nil && h.Recovery.Epoch >= v.Record.Epoch {
 		return nil // a later quarantine includes the earlier ones
 	}
-	h.Recovery = v.Record
+	h.Recovery, h.headIsWitnessed = v.Record, c.Cosigned != nil
 	h.Verdicts = c.Quarantine.Store()
 	if c.Unlisted > 0 {
 		h.Verdicts, err = archive.LoadQuarantine(path+certificate.VerdictsSuffix, os.TempDir(), v.Record.QuarantineRoot)

@@ -3,6 +3,7 @@ package certified
 import (
 	"slices"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/number"
@@ -27,7 +28,7 @@ func (h History) Standing(epoch, index uint64, id entry.ID) (history.Standing, *
 		if record.Epoch > epoch && index >= record.Head.Size {
 			return history.LeftOut, nil
 		}
-		unsure = unsure || record.Epoch > epoch && len(record.Abandoned) > 0
+		unsure = unsure || record.Epoch > epoch && h.mayHaveBranchedOff(record)
 	}
 	v := h.Verdicts.Find(index)
 	switch {
@@ -44,6 +45,30 @@ func (h History) Standing(epoch, index uint64, id entry.ID) (history.Standing, *
 	default:
 		return history.SetAside, v
 	}
+}
+
+// mayHaveBranchedOff reports whether a record's head may have other entries than a saved checkpoint from before it, at the same indexes.
+// Checkpoints that a quorum of witnesses cosigned in one epoch extend its record's head, and never conflict. So a cut at one of
+// them, or at that head, gives up only the end of one history.
+func (h History) mayHaveBranchedOff(record *trust.Record) bool {
+	if len(record.Abandoned) == 0 {
+		return false
+	}
+	fenced := h.Chain.UpTo(record.Epoch - 1)
+	floor, earlier := fenced.Current().Record.Head, fenced.Records(1)
+	// It may also give up a rival record's head, or what an earlier upkeep dropped.
+	isOlder := func(branch checkpoint.Tree) bool {
+		return branch.Size <= floor.Size && branch != floor || slices.ContainsFunc(earlier, func(r *trust.Record) bool {
+			return r.Kind == trust.Upkeep && branch != r.Head && slices.ContainsFunc(r.Answers, func(a trust.Answer) bool { return a.Tree == branch })
+		})
+	}
+	switch {
+	case slices.ContainsFunc(record.Abandoned, isOlder):
+		return true
+	case record.Rewinds(): // What it keeps was witnessed, but an earlier cut may have left that branch.
+		return slices.ContainsFunc(earlier, func(r *trust.Record) bool { return len(r.Abandoned) > 0 })
+	}
+	return record.Head != floor && (record.Epoch != h.Recovery.Epoch || !h.headIsWitnessed)
 }
 
 // A Fate is what a recovery made of what a receipt shows.
