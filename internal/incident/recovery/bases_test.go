@@ -130,3 +130,13 @@ func TestAMirrorThatGoesDownBetweenTwoRunsCostsNoBase(t *testing.T) {
 		t.Errorf("a record of version %d lists %v", record.Version(), listed(record))
 	}
 }
+
+func TestANewRegistryKeepsItsBasesThoughManyCosignersAreDown(t *testing.T) {
+	s := start(t, history.Standard)
+	truths := s.vouchBothWays(100)
+	setDown(true, s.witnesses[:12]...)
+	setDown(true, s.mirrors[0])
+	if record := s.recover().Record; record.Version() != 3 || !slices.Equal(listed(record), truths) {
+		t.Errorf("a record of version %d lists %v", record.Version(), listed(record))
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -21,6 +22,9 @@ import (
 // the fence, which cannot be lifted if it then turns out that the epoch cannot open.
 type Roll struct {
 	Witnesses, Mirrors *RollGroup
+	// isYoung says that the registry was founded under rules that came at most one release before version 3 of the record.
+	// A founding has no edge, and so cannot be of that version itself.
+	isYoung bool
 }
 
 // A RollGroup is one group's part of a Roll. Its members have the URLs at which they were called.
@@ -28,6 +32,8 @@ type RollGroup struct {
 	trust.Group
 	*Poll[gate.Status]
 }
+
+var errOldRelease = errors.New("its release cannot read")
 
 // CallRoll asks the cosigners of next, the config that is to follow the chain's newest epoch.
 // A mirror counts only if it knows version verdictRules of the rules, without which it would refuse the record's verdicts.
@@ -44,16 +50,16 @@ func CallRoll(ctx context.Context, client *cosign.Client, chain *trust.Chain, ne
 			_, role := chain.Current().CosignerByKey(c.Key)
 			switch {
 			case err == nil && status.Lines < max(trust.LinesV2, now.Version()):
-				err = errors.New("its release cannot read the next record: upgrade it")
+				err = fmt.Errorf("%w the next record: upgrade it", errOldRelease)
 			case err == nil && areMirrors && status.Rules < verdictRules:
-				err = fmt.Errorf("its release cannot read this recovery's verdicts, which need version %d of the rules: upgrade it", verdictRules)
+				err = fmt.Errorf("%w this recovery's verdicts, which need version %d of the rules: upgrade it", errOldRelease, verdictRules)
 			case err == nil && areMirrors && role != trust.Mirror:
 				err = checkIsMirror(ctx, c)
 			}
 			return status, err
 		})}
 	}
-	return &Roll{call(next.Witnesses, false), call(next.Mirrors, true)}
+	return &Roll{call(next.Witnesses, false), call(next.Mirrors, true), chain.Epoch(1).Record.Config.Rules >= rules.PutVersion}
 }
 
 // checkIsMirror tells a mirror from a witness, whose status looks the same.
@@ -89,6 +95,7 @@ const RollPatience = 10 * time.Second
 
 // NotKnowing returns nil if every mirror, and all but a few witnesses, say within the patience that they read
 // records with these trust.Lines. Otherwise it names those that keep the registry from changing over.
+// A young registry has had no old programs to wait for, so there the silent count as upgraded if all of a quorum that answers are.
 func (r *Roll) NotKnowing(lines int, patience time.Duration) []string {
 	spare := -r.Witnesses.Quorum
 	for _, w := range r.Witnesses.Members {
@@ -96,7 +103,24 @@ func (r *Roll) NotKnowing(lines int, patience time.Duration) []string {
 			spare++
 		}
 	}
-	return slices.Concat(r.Mirrors.behind(lines, 0, patience), r.Witnesses.behind(lines, max(0, min(mostBehind, spare-1)), patience))
+	behind := slices.Concat(r.Mirrors.behind(lines, 0, patience), r.Witnesses.behind(lines, max(0, min(mostBehind, spare-1)), patience))
+	if behind != nil && r.isYoung && r.Mirrors.allAnswersKnow(lines, patience) && r.Witnesses.allAnswersKnow(lines, patience) {
+		return nil
+	}
+	return behind
+}
+
+// allAnswersKnow reports whether a quorum answers, and each that does reads those lines.
+func (g *RollGroup) allAnswersKnow(lines int, patience time.Duration) bool {
+	enough := func() bool { return len(g.Replies) >= g.Quorum }
+	if g.WaitUnless(enough, func() bool { return true }, patience); !enough() {
+		return false
+	}
+	g.Wait(enough, Grace)
+	return !slices.ContainsFunc(g.Members, func(c trust.Cosigner) bool {
+		status, answered := g.Replies[c.Name]
+		return !c.Stock && (answered && status.Lines < lines || errors.Is(g.Errors[c.Name], errOldRelease))
+	})
 }
 
 // behind names the members that are not known to read those lines, if they are more than allowed. A stock witness reads no record.
