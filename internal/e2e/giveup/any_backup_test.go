@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/backup"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
@@ -280,4 +281,48 @@ func TestATrusteeSignsARewindOnlyIfItHasNothingLater(t *testing.T) {
 	if status != 0 || !strings.Contains(out, "REWINDS") {
 		t.Errorf("status %d:\n%s", status, out)
 	}
+}
+
+func TestABackupWithADamagedTailStillGivesAllThatItHolds(t *testing.T) {
+	l := newLife(t)
+	l.write(6)
+	from := l.backUp()
+	l.write(1)
+	logtest.Flip(t, filepath.Join(archive.LogDir(from.dir), "0000000.tail"), 0.5)
+	loseEveryNodesDisk(l.Site)
+	l.restore(from)
+	l.wantAllWell()
+}
+
+func TestAReceiptFromBeforeACutIsShownToStand(t *testing.T) {
+	for name, between := range map[string]func(*life){"a cut": func(*life) {}, "a rewind": func(l *life) { l.upkeep() }} {
+		t.Run(name, func(t *testing.T) {
+			l := newLife(t)
+			save := func(block string) string {
+				file := filepath.Join(t.TempDir(), "receipt")
+				l.JSON(0, "pool", "add", block, "--trust", l.Trust, "--key", l.registrar, "--receipt", file)
+				return file
+			}
+			kept := save("198.18.0.0/24")
+			l.write(2)
+			from := l.backUp()
+			lost := save("198.18.1.0/24")
+			between(l)
+			loseEveryNodesDisk(l.Site)
+			l.restore(from)
+			for file, status := range map[string]int{kept: 0, lost: 4} {
+				l.JSON(status, "verify", file, "--trust", l.founding, "--certificate", filepath.Join(l.AuditDir, "certificate"))
+			}
+		})
+	}
+}
+
+func TestARecoveryLeavesAFoundingsSeedAlone(t *testing.T) {
+	l := newLife(t)
+	l.write(1)
+	l.Check(os.CopyFS(l.Seed(), os.DirFS(l.Replicas[0].Seed)))
+	if r := l.Recover(1); !strings.Contains(r.Error, "another --dir") {
+		t.Error(r.Error)
+	}
+	l.write(1) // so nothing was fenced
 }

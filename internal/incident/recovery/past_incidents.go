@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/trust"
 )
 
 // keptPrefix, with the number of the epoch that a recovery opened, names the
@@ -150,11 +152,11 @@ func (p pastIncidents) earlierSeedsOwner() (string, error) {
 	})
 }
 
-// checkEarlierSeedUnused refuses a source that this recovery is going to move away.
+// checkEarlierSeedUnused refuses a source that this recovery is going to move away, and a seed in its way that no recovery wrote.
 func (p pastIncidents) checkEarlierSeedUnused(sources []string) error {
 	kept, err := p.earlierSeedsOwner()
 	if kept == "" {
-		return err
+		return cmp.Or(err, p.checkNoFoundingSeed())
 	}
 	seed, _ := os.Stat(p.dir.path(workdir.SeedDir)) // no source is the same as one that is gone
 	for _, location := range sources {
@@ -163,6 +165,16 @@ func (p pastIncidents) checkEarlierSeedUnused(sources []string) error {
 		}
 	}
 	return nil
+}
+
+// checkNoFoundingSeed keeps a recovery out of the directory that init wrote, whose seed may be the only copy of the import.
+func (p pastIncidents) checkNoFoundingSeed() error {
+	seed := p.dir.path(workdir.SeedDir)
+	records := archive.ParseRecords(archive.ReadRecords(seed))
+	if len(records) == 0 || slices.ContainsFunc(records, func(r *trust.Record) bool { return r.Kind == trust.Recovery }) {
+		return nil
+	}
+	return fmt.Errorf("%s is not from a recovery, and the new seed would replace it: give another --dir, or move that directory away and give it as a --source", seed)
 }
 
 // retireEarlierSeed makes way for this recovery's.
