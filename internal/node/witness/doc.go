@@ -21,7 +21,7 @@
 // Two quorums of votes share an honest witness, so escrowed notes form one chain, and an honest mirror holds each.
 // A fence stops both steps.
 //
-// In any other epoch a witness cosigns only its last checkpoint again, its floor, or the epoch's first. So the log
+// In any other epoch a witness cosigns only its last checkpoint again, its floor, or the epoch's opening. So the log
 // grows no further (docs/spec/old-logs.md) until an upkeep.
 //
 // # Starting

@@ -138,7 +138,7 @@ func (s *Store) Relearn(ctx context.Context, client *cosign.Client) error {
 		if err != nil {
 			return err
 		}
-		if s.openGate(found) {
+		if s.openGate(found, heard) {
 			s.log.Info("cosigning", "epoch", found.Chain.Current().Number, "floor", found.Floor.Size, "after", time.Since(start))
 			return nil
 		}
@@ -146,7 +146,7 @@ func (s *Store) Relearn(ctx context.Context, client *cosign.Client) error {
 }
 
 // openGate fails if an epoch opened just as the survey ended.
-func (s *Store) openGate(found cosign.Surveyed) bool {
+func (s *Store) openGate(found cosign.Surveyed, heard gate.Survey) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if found.Chain.Current().Number != s.gate.Chain.Current().Number {
@@ -156,5 +156,6 @@ func (s *Store) openGate(found cosign.Surveyed) bool {
 		found.Floor = checkpoint.Tree{} // our own last checkpoint extends it
 	}
 	s.gate.Open(found.Floor)
+	s.gate.NoteSurvey(heard)
 	return true
 }

@@ -162,7 +162,7 @@ func TestNewWitnessesStartAfterTheOldSetIsGone(t *testing.T) {
 		must(t, client.OpenEpoch(t.Context(), n.Cosigner, next))
 	}
 	wt.Wait(nodes...)
-	must(t, add(t, nodes[0], request(next, log, 10, 20)))
+	must(t, add(t, nodes[0], request(next, log, 10, 12))) // the record and a seal
 }
 
 func TestRacingRequestsAndAFenceLeaveOneTruthfulAnswer(t *testing.T) {

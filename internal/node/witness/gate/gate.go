@@ -17,6 +17,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -42,6 +43,10 @@ type Gate struct {
 	term  Term            // the latest heard in this epoch; one that was recalled has no signature
 	floor checkpoint.Tree // must be extended too, if its size is not 0
 
+	// heldAtStart is the last tree of a witness in the survey, however few held it, or zero. splitAtStart says that another's differed.
+	heldAtStart  checkpoint.Tree
+	splitAtStart bool
+
 	// Each of these is proven to extend Last, but not yet the floor. Anyone can
 	// send a checkpoint with no term, so the leader's has a place of its own.
 	leaderHalfway, otherHalfway checkpoint.Tree
@@ -62,6 +67,15 @@ func (g *Gate) Open(floor checkpoint.Tree) {
 	g.ready = true
 	if floor != g.Last {
 		g.floor = floor
+	}
+}
+
+// NoteSurvey keeps what a complete survey shows besides its floor: whether anything has been cosigned in the epoch.
+func (g *Gate) NoteSurvey(heard Survey) {
+	for _, status := range heard.under(g.Chain.Current()) {
+		last := status.Recent[len(status.Recent)-1]
+		g.heldAtStart = cmp.Or(g.heldAtStart, last)
+		g.splitAtStart = g.splitAtStart || last != g.heldAtStart
 	}
 }
 
@@ -212,16 +226,34 @@ func (g *Gate) checkSender(a *Approval) error {
 
 // CheckGrowth is a witness's check before [Gate.Check]. In an epoch that does not escrow, a stolen log key could have
 // a tree cosigned that no mirror holds, and so force a recovery to cut the log. There a witness goes no further than
-// it or its floor has gone. Only an epoch whose record an earlier release drafted may still get its first checkpoint.
+// it or its floor has gone. An epoch whose record an earlier release drafted may still get its opening.
 func (g *Gate) CheckGrowth(c checkpoint.Checkpoint) error {
 	e, err := g.cosigningEpoch(c.Origin)
 	if err != nil || e.Escrows() {
 		return err
 	}
-	if opens := g.Last == e.Record.Head && !g.HasFloor(); opens || c.Size <= g.Last.Size || c.Tree == g.floor {
+	if g.mayOpenWith(c.Tree) || c.Size <= g.Last.Size || c.Tree == g.floor {
 		return nil
 	}
 	return Refuse(http.StatusPreconditionRequired, "%v", e.Record.CheckWritable())
+}
+
+// mayOpenWith tells an epoch's opening from a later tree. A witness that has lost its disk, or missed the opening, must take
+// no other: with the liars it would make that tree the floor of each witness that restarts.
+func (g *Gate) mayOpenWith(t checkpoint.Tree) bool {
+	r := g.Chain.Current().Record
+	switch {
+	case g.Last != r.Head || g.HasFloor():
+		return false
+	case r.Kind == trust.Founding: // Its import may be of any size.
+		return !g.splitAtStart && cmp.Or(g.heldAtStart, t) == t
+	}
+	return t.Size <= openingSize(r)
+}
+
+// openingSize is that of the log once an epoch has started, with its record and a seal.
+func openingSize(r *trust.Record) uint64 {
+	return r.Head.Size + uint64(len(entry.EpochParts(r.Marshal()))) + 1
 }
 
 // refuseNote returns the refusal of a note that failed one of its epoch's checks.

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"slices"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/trust"
 )
 
@@ -57,8 +56,7 @@ func (g *Gate) takeRival(b trust.Bundle) (*trust.Chain, error) {
 	if decision == nil || own.Config.Approved(decision) != nil {
 		return nil, Refuse(http.StatusForbidden, "record of epoch %d: %v", own.Number, trust.ErrOtherRecord)
 	}
-	// An epoch starts with its record and a seal.
-	if opening := own.Record.Head.Size + uint64(len(entry.EpochParts(own.Record.Marshal()))) + 1; g.Last.Size > opening {
+	if g.Last.Size > openingSize(own.Record) {
 		return nil, Refuse(http.StatusForbidden, "record of epoch %d: %v, and changes were cosigned under it", own.Number, trust.ErrOtherRecord)
 	}
 	// The opening is the first checkpoint to save an open round at the end of the record's head.

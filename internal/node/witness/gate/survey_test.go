@@ -80,30 +80,39 @@ func TestLiarsAndTheLogKeyCannotUseUpTheTerms(t *testing.T) {
 }
 
 // One witness of forty has cosigned nothing in its epoch and has no floor, as after a wipe or a missed opening.
-func TestKnownIssueLiarsAndAWipedWitnessGetANewTreeCosignedInAnOutdatedEpoch(t *testing.T) {
-	chain := tt.Found(t, tt.Founding(40, 25, 3))
-	e, saved, invented := chain.Current(), log.Tree(10), log.Tree(20)
-	members := e.Config.Witnesses.Members
-	cosigns := func(last, floor checkpoint.Tree) bool {
-		g := gate.New(members[39].Key, chain)
-		g.Last = last
-		g.Open(floor)
-		return g.CheckGrowth(tt.Sign(e, invented).Checkpoint) == nil
-	}
-	floorWith := func(holdingInvented int) checkpoint.Tree {
-		survey := gate.Survey{}
-		for i, w := range members {
-			if survey[w.Key] = holding(e, saved); i < holdingInvented {
-				survey[w.Key] = holding(e, invented)
+func TestLiarsAndAWipedWitnessGetNoNewTreeCosignedInAnOutdatedEpoch(t *testing.T) {
+	founded := tt.Found(t, tt.Founding(40, 25, 3))
+	later := tt.Extend(t, founded, tt.Recovery(founded.Current(), log.Tree(3)))
+	saved, invented := log.Tree(10), log.Tree(20)
+	for chain, opening := range map[*trust.Chain]checkpoint.Tree{founded: saved, later: log.Tree(5)} {
+		e := chain.Current()
+		// heard is a survey of some liars, and of honest witnesses that hold the saved tree.
+		heard := func(liars, honest int) gate.Survey {
+			survey := gate.Survey{}
+			for i, w := range e.Config.Witnesses.Members[:liars+honest] {
+				if survey[w.Key] = holding(e, saved); i < liars {
+					survey[w.Key] = holding(e, invented)
+				}
+			}
+			return survey
+		}
+		cosigns := func(last checkpoint.Tree, survey gate.Survey, tree checkpoint.Tree) bool {
+			g := gate.New(e.Config.Witnesses.Members[39].Key, chain)
+			g.Last = last
+			g.Open(survey.Floor(e))
+			g.NoteSurvey(survey)
+			return g.CheckGrowth(tt.Sign(e, tree).Checkpoint) == nil
+		}
+		for honest := 1; honest <= 30; honest++ { // Fewer than ten give no floor.
+			if cosigns(saved, heard(9, honest), invented) || cosigns(e.Record.Head, heard(9, honest), invented) || cosigns(e.Record.Head, heard(0, honest), invented) {
+				t.Errorf("in epoch %d, a witness that has heard %d honest ones takes a new tree", e.Number, honest)
 			}
 		}
-		return survey.Floor(e)
-	}
-	const liars = 9
-	if cosigns(saved, floorWith(liars)) || cosigns(e.Record.Head, floorWith(liars)) {
-		t.Fatal("the liars alone lead a restarted or a wiped witness to a new tree")
-	}
-	if cosigns(e.Record.Head, checkpoint.Tree{}) && cosigns(saved, floorWith(liars+1)) {
-		t.Skip("known issue: a witness with no floor takes any first checkpoint, and with the liars makes that the floor of each that restarts")
+		if chain == later && cosigns(e.Record.Head, nil, invented) {
+			t.Error("a witness that missed the opening takes a new tree")
+		}
+		if !cosigns(e.Record.Head, nil, opening) || !cosigns(e.Record.Head, heard(0, 3), opening) {
+			t.Errorf("epoch %d cannot open", e.Number)
+		}
 	}
 }
