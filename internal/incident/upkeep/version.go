@@ -56,7 +56,7 @@ func (j *Job) checkVersionIsKnown(ctx context.Context, version int, roll *cosign
 	if err := j.Replica.AllKnowLines(ctx, lines); err != nil {
 		return fmt.Errorf("%s, which needs every replica upgraded and running: %w", needs, err)
 	}
-	if behind := roll.NotKnowing(lines, cosigners.RollPatience); behind != nil {
+	if behind := roll.NotConfirming(lines, cosigners.RollPatience); behind != nil {
 		return fmt.Errorf("%s, and these are silent or not upgraded: %.400s. Start or upgrade them, or leave them out with --roster", needs, strings.Join(behind, ", "))
 	}
 	baselist.WarnOfChangeover(j.Log, j.Chain, version)

@@ -93,21 +93,26 @@ const mostBehind = 3
 // RollPatience is how long slow cosigners get to say that they are upgraded. Writes go on meanwhile.
 const RollPatience = 10 * time.Second
 
-// NotKnowing returns nil if every mirror, and all but a few witnesses, say within the patience that they read
-// records with these trust.Lines. Otherwise it names those that keep the registry from changing over.
-// A young registry has had no old programs to wait for, so there the silent count as upgraded if all of a quorum that answers are.
+// NotKnowing is NotConfirming for a recovery, which cannot wait for those that are down. A young registry has had
+// no old programs to wait for, so there the silent count as upgraded if a quorum answers, and all that do are.
 func (r *Roll) NotKnowing(lines int, patience time.Duration) []string {
+	behind := r.NotConfirming(lines, patience)
+	if behind != nil && r.isYoung && r.Mirrors.allAnswersKnow(lines, patience) && r.Witnesses.allAnswersKnow(lines, patience) {
+		return nil
+	}
+	return behind
+}
+
+// NotConfirming returns nil if every mirror, and all but a few witnesses, say within the patience that they read
+// records with these trust.Lines. Otherwise it names those that keep the registry from changing over.
+func (r *Roll) NotConfirming(lines int, patience time.Duration) []string {
 	spare := -r.Witnesses.Quorum
 	for _, w := range r.Witnesses.Members {
 		if !w.Stock { // which could not answer the next fence
 			spare++
 		}
 	}
-	behind := slices.Concat(r.Mirrors.behind(lines, 0, patience), r.Witnesses.behind(lines, max(0, min(mostBehind, spare-1)), patience))
-	if behind != nil && r.isYoung && r.Mirrors.allAnswersKnow(lines, patience) && r.Witnesses.allAnswersKnow(lines, patience) {
-		return nil
-	}
-	return behind
+	return slices.Concat(r.Mirrors.behind(lines, 0, patience), r.Witnesses.behind(lines, max(0, min(mostBehind, spare-1)), patience))
 }
 
 // allAnswersKnow reports whether a quorum answers, and each that does reads those lines.

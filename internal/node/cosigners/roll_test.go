@@ -35,7 +35,7 @@ func TestAChangeoverLeavesEnoughWitnessesToAnswerTheNextFence(t *testing.T) {
 				return gate.Status{Lines: lines[w.Name]}, nil
 			})}
 		}
-		roll := Roll{call(witnesses), call(trust.Group{})}
+		roll := Roll{Witnesses: call(witnesses), Mirrors: call(trust.Group{}), isYoung: true}
 		if behind := roll.NotKnowing(trust.LinesV3, time.Hour); (behind == nil) != c.want {
 			t.Errorf("%+v: held back by %v", c, behind)
 		}
