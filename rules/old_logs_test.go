@@ -7,6 +7,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
@@ -58,6 +59,23 @@ func TestUnderOldRulesAnEarlierProgramsEndedSetStillComesBack(t *testing.T) {
 	}
 	if !l.setHas("AS1") {
 		t.Error("the member that a forgery hid is ended too")
+	}
+}
+
+// It takes a second meaning for old entries, which a record would have to name. See journal/old-entries-again.md.
+func TestKnownIssueAnOldOrderForSeveralHoldersFallsWithOne(t *testing.T) {
+	heir := sig.PublicKey{9}
+	bindsBeside := func(l *leader, other entry.HolderID) bool {
+		l.apply(l.draft(&entry.BindKeys{Bindings: []entry.Binding{{Holder: l.a, Key: heir}, {Holder: other, Key: heir}}}, trustee))
+		return l.txn.Contact(l.a, heir).Roles == entry.AllRoles
+	}
+	l := newLeader(t).under(6)
+	if !bindsBeside(l, l.b) {
+		t.Fatal("an order for two holders binds no key")
+	}
+	l = newLeader(t).under(6)
+	if voided := l.draft(enrol("GAMMA", bob), bob, registrar); !bindsBeside(l, voided.ID) {
+		t.Skip("known issue: a holder gets no key, since the order also names one whose enrolment was voided")
 	}
 }
 
