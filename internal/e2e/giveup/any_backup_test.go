@@ -131,12 +131,12 @@ func (l *life) recover() {
 }
 
 // restore recovers from one backup, by the ways on that the refusals name, and wants all that the backup has.
-func (l *life) restore(from copied) {
+func (l *life) restore(from copied, flags ...string) {
 	l.attempt()
 	cut, ruling := "", map[string]any{"revive_untried": true}
 	for tries := 0; ; tries++ {
 		args := l.RecoverArgs("--source", from.dir, "--fence-anyway", "--ruling", l.Ruling(string(site.Must(json.Marshal(ruling)))))
-		out, status := l.Text(append(args, strings.Fields(cut)...)...)
+		out, status := l.Text(slices.Concat(args, flags, strings.Fields(cut))...)
 		if status == 0 {
 			break
 		}
@@ -325,4 +325,17 @@ func TestARecoveryLeavesAFoundingsSeedAlone(t *testing.T) {
 		t.Error(r.Error)
 	}
 	l.write(1) // so nothing was fenced
+}
+
+// The receipt proves the very head that the witnesses have, with a hole that takes in the backup.
+func TestALateReceiptDoesNotHideTheRewind(t *testing.T) {
+	l := newLife(t)
+	l.write(3)
+	from := l.backUp()
+	l.write(1)
+	l.upkeep()
+	receipt := filepath.Join(t.TempDir(), "receipt")
+	l.JSON(0, "pool", "add", "198.18.0.0/24", "--trust", l.Trust, "--key", l.registrar, "--receipt", receipt)
+	loseEveryNodesDisk(l.Site)
+	l.restore(from, "--receipt", receipt)
 }

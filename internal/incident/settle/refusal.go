@@ -188,6 +188,7 @@ func (q *Search) refuseHoles(s *Standing, holes merkle.Holes, givenUp findings.G
 			refusal.Reason += fmt.Sprintf("; but %s ends among them, and may hold some that cannot be proven under this head", src.Name())
 			if cuts := endingInHoles(q.cuts(s), s.Head.Tree, s.Copies.Pool); len(cuts) > 0 {
 				refusal.Reason += fmt.Sprintf("; --cut-at %s keeps those, and loses all that follows them", CutName(cuts[len(cuts)-1].Tree))
+				refusal.Cuts, refusal.WayOn = cuts, "Giving these entries up loses that copy's too, so have the trustees weigh that against the cut. "+refusal.WayOn
 			}
 			break
 		}

@@ -138,7 +138,8 @@ func TestSigningAgainHidesNoRewrite(t *testing.T) {
 		{func(dir string) { must(t, os.WriteFile(filepath.Join(dir, "extra"), nil, 0o600)) }, nil, "not in the manifest"},
 		{flip(manifestName), nil, "signature"},
 		{flip("log/000000.seg"), registrar, "not those that the witnesses cosigned"},
-		{flip("log/0000001.tail"), registrar, "does not hold the log"},
+		{flip("log/0000001.tail"), registrar, "tail is damaged"},
+		{func(dir string) { flip("log/0000001.tail")(dir); flip("log/0000001.tail.spare")(dir) }, registrar, "does not hold the log"},
 	} {
 		dir := t.TempDir()
 		must(t, os.CopyFS(dir, os.DirFS(good)))
