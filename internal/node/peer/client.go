@@ -35,7 +35,8 @@ var ErrUnreached = errors.New("no connection")
 // A Client calls one replica's private listener.
 type Client struct {
 	Member
-	tls *tls.Config
+	lockedOut bool // see [Group.LockOut]
+	tls       *tls.Config
 	// brisk soon drops a silent connection. While starved is set, calls go to patient instead.
 	brisk, patient *http.Client
 	starved        atomic.Bool
@@ -55,7 +56,8 @@ func NewClient(key *sig.PrivateKey, to Member) (*Client, error) {
 }
 
 func newClient(cert tls.Certificate, to Member) *Client {
-	c := &Client{Member: to, tls: pinned(cert, func(state *tls.ConnectionState) bool { return remoteKey(state) == to.Key })}
+	c := &Client{Member: to}
+	c.tls = pinned(cert, func(state *tls.ConnectionState) bool { return remoteKey(state) == to.Key && !c.lockedOut })
 	if _, isAtHand := cert.PrivateKey.(ed25519.PrivateKey); !isAtHand {
 		c.tls.ServerName = slowSignerName
 	}

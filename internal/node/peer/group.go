@@ -139,6 +139,33 @@ func (g *Group) Replace(old sig.PublicKey, next Member) error {
 	return nil
 }
 
+// LockOut refuses a key in both directions, and leaves its place empty until that is given to another.
+func (g *Group) LockOut(key sig.PublicKey) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch id := g.number(key); id {
+	case 0:
+	case g.self:
+		return ErrReplaced
+	default:
+		old := g.clients[id-1]
+		old.Close()
+		g.clients[id-1] = newClient(g.cert, old.Member)
+		g.clients[id-1].lockedOut = true
+	}
+	return nil
+}
+
+// Admitted is Number, but 0 for a key that is locked out.
+func (g *Group) Admitted(key sig.PublicKey) uint64 {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if id := g.number(key); id != 0 && !g.clients[id-1].lockedOut {
+		return id
+	}
+	return 0
+}
+
 // Close drops the group's idle connections.
 func (g *Group) Close() {
 	for _, id := range g.Others() {

@@ -60,7 +60,7 @@ func pinned(cert tls.Certificate, known func(*tls.ConnectionState) bool) *tls.Co
 func (g *Group) Serve(ctx context.Context, l net.Listener, h http.Handler, log *slog.Logger) error {
 	known := func(state *tls.ConnectionState) bool {
 		key := remoteKey(state)
-		return g.Number(key) != 0 || g.isOperator(key) || g.Guest != nil && g.Guest(key) || g.hasGoodIntroduction(state)
+		return g.Admitted(key) != 0 || g.isOperator(key) || g.Guest != nil && g.Guest(key) || g.hasGoodIntroduction(state)
 	}
 	return serve(ctx, l, g.cert, known, limited(h), log)
 }
@@ -94,7 +94,7 @@ func serve(ctx context.Context, l net.Listener, cert tls.Certificate, known func
 }
 
 // Caller returns the number of the replica that sent r, or 0.
-func (g *Group) Caller(r *http.Request) uint64 { return g.Number(remoteKey(r.TLS)) }
+func (g *Group) Caller(r *http.Request) uint64 { return g.Admitted(remoteKey(r.TLS)) }
 
 // ForReplicas lets only the other replicas reach h. The check is per request,
 // because a connection can outlive its key's place in the group.

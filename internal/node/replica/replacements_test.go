@@ -1,12 +1,17 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"io"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/node/replica/holds"
 	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/internal/registry/found"
 	"meridian.example/cadastre/internal/testenv"
@@ -67,55 +72,100 @@ func TestReplacementOutlastsTheThreeReplicasThatHeldIt(t *testing.T) {
 	}
 }
 
+// replaceThird returns the key that takes the place of the third replica's, which is stopped.
+func (g *registry) replaceThird() (*sig.PrivateKey, operator.Replacement) {
+	g.hold(g.save(0, g.fresh()))
+	g.stop(2)
+	newcomer := testKey("newcomer")
+	swap := operator.Replacement{Old: g.keys[2].Public(), New: peer.Member{Key: newcomer.Public(), Addr: freeAddr(g.t)}}
+	g.eventually("the replacement is confirmed", func() bool { return g.operator(0, operatorKey).Replace(g.t.Context(), swap) == nil })
+	return newcomer, swap
+}
+
+func (g *registry) letsIn(i int, key *sig.PrivateKey) bool {
+	_, err := g.operator(i, key).Report(g.t.Context())
+	return err == nil
+}
+
+func TestReplacedKeyStaysOutAfterARecovery(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	newcomer, _ := g.replaceThird()
+	seed := g.recoverWithout()
+	for _, when := range []string{"with the old list", "once the witnesses have only the new list of holds, and the disks are new"} {
+		for i := range 3 {
+			g.stop(i)
+			g.wipe(i)
+		}
+		for i := range 3 {
+			g.startFrom(i, seed)
+		}
+		old := g.take(2)
+		defer func() { old.cancel(); <-old.done }()
+		for i := range 2 {
+			g.eventually(when+", the old key is refused", func() bool { return g.letsIn(i, g.keys[1-i]) && !g.letsIn(i, g.keys[2]) })
+			if g.letsIn(i, newcomer) {
+				t.Errorf("%s, the key that took the place is let in, though the intruder may have made the replacement", when)
+			}
+		}
+		if <-old.done; !errors.Is(old.err, peer.ErrReplaced) {
+			t.Errorf("%s, the replaced replica ended with %v", when, old.err)
+		}
+		g.eventually("the witnesses' new list has the replacement", func() bool {
+			list, err := holds.Read(t.Context(), holds.Config{Chain: g.at(0).knownChain(), Ask: g.at(0).cosigners.Holds})
+			return err == nil && len(list.Replaced) == 1
+		})
+		g.intercept.Store(new(func(_ string, r *http.Request) bool { // as after the witnesses' next start
+			r.Body = io.NopCloser(bytes.NewReader(bytes.Replace(peek(r), []byte(`"former":true`), []byte(`"former":null`), 1)))
+			return true
+		}))
+	}
+}
+
+func TestAnIntrudersReplacementLocksOutNoKeyThatIsNewAtTheRecovery(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	newcomer, _ := g.replaceThird() // as if the intruder had known the key that the third replica would get
+	seed := g.recoverWithout()
+	for i := range 3 {
+		if g.wipe(i); i < 2 {
+			g.keys[i] = testKey(fmt.Sprint("recovered replica ", i))
+			g.peers[i].Key = g.keys[i].Public()
+		}
+	}
+	for i := range 3 {
+		g.startFrom(i, seed)
+	}
+	g.leading()
+	for i := range 3 {
+		g.eventually("the replica has been told of the replacement", func() bool { return len(g.at(i).holdsCopy.Load().In(2).Replaced) == 1 })
+	}
+	if !g.letsIn(0, g.keys[2]) || g.letsIn(0, newcomer) {
+		t.Error("the list of peers does not decide")
+	}
+}
+
 // It is an accepted limit, in docs/limits.md. See journal/bugs/cluster-replaced-key-in-an-old-peer-list.md.
-func TestOnlyThePeerListDecidesWhereNoReplacementCanBeKnown(t *testing.T) {
+func TestOnlyThePeerListDecidesOnANewDiskWithNobodyToAsk(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
-	scenes := map[string]struct {
-		forget func(*registry) (seed string)
-		// asks says that the replicas hear the witnesses before the keys are tried.
-		asks bool
-	}{
-		"after a recovery": {func(g *registry) string { return g.recoverWithout() }, true},
-		"on a new disk, with nobody to ask": {func(g *registry) string {
+	for list, isEdited := range map[string]bool{"edited": true, "old": false} {
+		t.Run("with the "+list+" list", func(t *testing.T) {
+			g := newRegistry(t, 3)
+			out, swap := g.replaceThird()
 			g.stop(0)
 			g.stop(1)
 			g.wipe(0)
 			g.silence("w1", "w2", "w3", "w4")
-			return filepath.Join(g.dir, found.SeedDir)
-		}, false},
-	}
-	for name, scene := range scenes {
-		// The intruder may have made the replacement, so the list must be able to undo it as well as to keep it.
-		for list, isEdited := range map[string]bool{"edited": true, "old": false} {
-			t.Run(name+", with the "+list+" list", func(t *testing.T) {
-				g := newRegistry(t, 3)
-				g.hold(g.save(0, g.fresh()))
-				g.stop(2)
-				in, out := g.keys[2], testKey("newcomer")
-				swap := operator.Replacement{Old: in.Public(), New: peer.Member{Key: out.Public(), Addr: freeAddr(t)}}
-				g.eventually("the replacement is confirmed", func() bool { return g.operator(0, operatorKey).Replace(t.Context(), swap) == nil })
-				seed, peers := scene.forget(g), slices.Clone(g.peers)
-				if isEdited {
-					peers[2], in, out = swap.New, out, in
-				}
-				g.startAmong(0, seed, peers)
-				if scene.asks {
-					g.startAmong(1, seed, peers)
-					g.eventually("a leader has heard the witnesses", func() bool {
-						l := g.at(g.leading()).leader.Load()
-						return l != nil && l.proven.Load()
-					})
-				}
-				isLetIn := func(key *sig.PrivateKey) bool {
-					_, err := g.operator(0, key).Report(t.Context())
-					return err == nil
-				}
-				g.eventually("the listed key is let in", func() bool { return isLetIn(in) })
-				if isLetIn(out) {
-					t.Error("the key that the list leaves out is let in")
-				}
-			})
-		}
+			in, peers := g.keys[2], slices.Clone(g.peers)
+			if isEdited {
+				peers[2], in, out = swap.New, out, in
+			}
+			g.startAmong(0, filepath.Join(g.dir, found.SeedDir), peers)
+			g.eventually("the listed key is let in", func() bool { return g.letsIn(0, in) })
+			if g.letsIn(0, out) {
+				t.Error("the key that the list leaves out is let in")
+			}
+		})
 	}
 }

@@ -291,6 +291,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 		Dir: filepath.Join(r.cfg.Dir, "raft"), Cluster: r.line.Load().tip().epoch().Context,
 		Group: r.group, Machine: machine{r}, Logger: r.log, CompactEvery: r.cfg.compactEvery,
 		Replacements: r.surveyor.witnessedReplacements,
+		Former:       formerClusters(r.line.Load().tip().chain),
 		Blanker:      blanker{erased: r.archive.Documents.Erased, saved: eraser.savedTree},
 		SilentSince:  r.cfg.AwaitedSince,
 		MaySucceed:   r.seekLeftovers,

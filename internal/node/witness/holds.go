@@ -26,6 +26,7 @@ type keptHolds struct {
 	closed bool
 	chain  *trust.Chain   // under which list was checked
 	list   *gate.HoldList // or nil
+	former *gate.HoldList // from before chain's last recovery, or nil
 }
 
 // Holds stores the list that req offers, if that is the latest, and says which edition the witness keeps.
@@ -41,6 +42,11 @@ func (s *Store) Holds(req gate.HoldsRequest) (gate.HoldsReply, error) {
 	}
 	if err != nil {
 		return gate.HoldsReply{}, err
+	}
+	if req.Former {
+		s.holds.mu.Lock()
+		kept = s.holds.former
+		s.holds.mu.Unlock()
 	}
 	return req.Reply(now.Chain, kept, s.key), nil
 }
@@ -77,11 +83,16 @@ func (s *Store) keepHolds(offer *gate.HoldList) (*gate.HoldList, error) {
 	defer h.mu.Unlock()
 	now := s.State()
 	if h.chain != now.Chain {
-		list, err := s.readHolds(now.Chain)
+		list, err := s.readHolds()
 		if err != nil {
 			return nil, err
 		}
-		h.chain, h.list = now.Chain, list
+		h.chain, h.list = now.Chain, nil
+		if list != nil && list.Check(now.Chain) == nil {
+			h.list = list
+		} else if list != nil && list.IsFormer(now.Chain) {
+			h.former = list
+		}
 	}
 	if outranks(offer, h.list) {
 		if err := s.writeHolds(&now, offer); err != nil {
@@ -92,14 +103,14 @@ func (s *Store) keepHolds(offer *gate.HoldList) (*gate.HoldList, error) {
 	return h.list, nil
 }
 
-// readHolds treats a damaged file as an old disk: the leader offers the list again.
-func (s *Store) readHolds(chain *trust.Chain) (*gate.HoldList, error) {
+// readHolds returns the stored list, unchecked. A damaged file counts as an old disk: the leader offers the list again.
+func (s *Store) readHolds() (*gate.HoldList, error) {
 	file, err := os.ReadFile(filepath.Join(s.dir, holdsFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	list := new(gate.HoldList)
-	if good := json.Unmarshal(bytes.TrimPrefix(file, holdsStamp), list) == nil && list.Check(chain) == nil; !good {
+	if json.Unmarshal(bytes.TrimPrefix(file, holdsStamp), list) != nil {
 		list = nil
 	}
 	return list, nil

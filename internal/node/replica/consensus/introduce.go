@@ -81,7 +81,7 @@ func (n *Node) proven(key sig.PublicKey, introduction []byte) (_ appliedReplacem
 		if !r.isNewsTo(members) {
 			continue
 		}
-		if !r.isSigned(n.cfg.Cluster) {
+		if n.isLockedOut(r.Leader) || !r.isSigned(n.cfg.Cluster) {
 			return news, false // so a stranger costs one check
 		}
 		members[slices.Index(members, r.Old)] = r.New.Key

@@ -74,6 +74,8 @@ type Config struct {
 	Overloaded func() bool
 	// Replacements, if set, returns what a leader has left with parties outside the group, for Node.Recall. It may block until ctx ends.
 	Replacements func(ctx context.Context) [][]byte
+	// Former are the clusters that came before this one. A key that was replaced in one of them has no place here.
+	Former [][32]byte
 	// SilentSince, if set, is a time since which no process has answered as this node. Its first survey need not wait again for that time.
 	SilentSince time.Time
 

@@ -53,6 +53,27 @@ func Read(ctx context.Context, c Config) (list List, _ error) {
 	return list, nil
 }
 
+// FormerReplacements returns those in the list that the last recovery voided, as far as the witnesses still have it. Of c it needs only Chain and Ask.
+func FormerReplacements(ctx context.Context, c Config) ([][]byte, error) {
+	if c.Chain.Current().Context == c.Chain.Epoch(1).Context {
+		return nil, nil
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	k, group := &Keeper{Config: c, ctx: ctx}, c.Chain.Current().Config.Witnesses
+	signed, err := k.poll(ctx, group, inAnyRound(group), k.asking(gate.HoldsRequest{Former: true}))
+	var list List
+	if err != nil || signed == nil || json.Unmarshal(signed.Body, &list) != nil {
+		return nil, err
+	}
+	// The intruder may have filled the list, and the next must have room for holds.
+	size := 0
+	return slices.DeleteFunc(list.Replaced, func(sealed []byte) bool {
+		size += len(sealed) + 8 // even an empty one takes room
+		return size > gate.MaxHoldList/8
+	}), nil
+}
+
 // IsLatest reports whether the witnesses keep no later list than the copy, for a replica that need not lead. Of c it needs only Chain, Ask and Copy.
 func IsLatest(ctx context.Context, c Config) bool {
 	later, err := (&Keeper{Config: c, epoch: c.Chain.Current(), ctx: ctx}).read(c.Copy().edition())

@@ -61,12 +61,21 @@ func (l *HoldList) Check(chain *trust.Chain) error {
 	return nil
 }
 
+// IsFormer reports whether the log signed l before chain's last recovery. The intruder may have, so it holds nothing back.
+func (l *HoldList) IsFormer(chain *trust.Chain) bool {
+	e := chain.Epoch(l.Epoch)
+	return e != nil && e.Context != chain.Current().Context && l.Check(chain.UpTo(e.Number)) == nil
+}
+
 // A HoldsRequest asks a witness which list it keeps, and may first offer it one.
 type HoldsRequest struct {
 	Nonce trust.Hash `json:"nonce"`
 	Offer *HoldList  `json:"offer,omitempty"`
 	// Have is the edition that the sender knows. Only a later list is sent back.
 	Have Edition `json:"have"`
+	// Former asks instead for the list from before the last recovery, which a witness has until the next one replaces it.
+	// Releases up to 0.18.0 answer as if it were not set.
+	Former bool `json:"former,omitempty"`
 }
 
 // A HoldsReply is a witness's word, signed over the nonce, on the edition that it has on its disk.
@@ -99,6 +108,10 @@ func (r HoldsReply) Verify(chain *trust.Chain, from trust.Cosigner, req HoldsReq
 	switch {
 	case !sig.Verify(from.Key, r.digest(chain, req.Nonce), r.Signature):
 		return nil, errors.New("its reply is not signed by its key for this registry and this request")
+	case req.Former && r.List != nil && r.List.IsFormer(chain):
+		return r.List, nil
+	case req.Former:
+		return nil, nil
 	case req.Offer != nil && r.Keeps.Less(req.Offer.Edition):
 		return nil, errors.New("it did not store the list of holds")
 	case !req.Have.Less(r.Keeps):
