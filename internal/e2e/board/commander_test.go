@@ -174,3 +174,26 @@ func TestHundredsOfMembersGetTheirKeysThroughTheMailbox(t *testing.T) {
 	}
 	s.Expect(recovering.exits(0), "change submit", "!sign the order on members")
 }
+
+func TestASignatureThatCrossesARedraftIsNotLost(t *testing.T) {
+	s := newScene(t)
+	commander, onlooker, crossing := s.operator(), s.trustee(4), s.trustee(0)
+	first, second := recoverArgs("--replica", "https://first.example"), recoverArgs("--replica", "https://second.example")
+	commander.run(3, first...)
+	for i := range 3 {
+		s.trustee(i).run(0, "trustee", "sign", commander.path("audit/fence"), "--trust", "trust", "--key", "mine.key", "--yes")
+	}
+	commander.run(3, first...)
+	s.Check(os.MkdirAll(crossing.path("mine/signed"), 0o755))
+	commander.hand("audit/record", crossing, "mine/signed/record")
+	crossing.run(0, "trustee", "sign", "mine/signed/record", "--trust", "trust", "--key", "mine.key", "--yes")
+
+	// The signature reaches the mailbox only once the commander has looked there, and drafted another record.
+	s.Expect(commander.run(3, second...), "drafting the record again")
+	crossing.attend().await("ANOTHER RECORD is offered")
+	for onlooker.status().Trustees[0].State == board.Absent {
+		s.pause()
+	}
+	s.Expect(commander.run(3, second...), "trustee-1 signed the EARLIER DRAFT", "earlier draft's options")
+	s.Expect(commander.run(3, first...), "has 1 of the 3 signatures", "!drafting the record again")
+}

@@ -81,3 +81,15 @@ func TestADeskTakesOnlyThisEpochsPapersAndTheTrusteesOwnSignature(t *testing.T) 
 		t.Errorf("in the next epoch: %+v, %v", papers, problems)
 	}
 }
+
+func TestKnownIssueAStolenOperatorsKeyWithdrawsTheCommandersDraft(t *testing.T) {
+	chain, p, record := scene(t)
+	offers := NewOffers(chain)
+	offers.SetLetters([]mailbox.Letter{letterOf(commander, "drafter", *p, record)})
+	rival := *record
+	rival.StateRoot[0]++
+	offers.SetLetters([]mailbox.Letter{letterOf(commander, "thief", *p, &rival)})
+	if !slices.ContainsFunc(offers.All(p.Drafter), func(o *Offer) bool { return o.Drafter() == p.Drafter }) {
+		t.Skipf("known issue: whoever has the commander's key takes its draft off the trustees' screens, until the commander posts it again")
+	}
+}

@@ -49,6 +49,8 @@ type Desk struct {
 
 	drafter  *sig.PrivateKey
 	proposal *board.Proposal
+	// record is the last that the job has come to, and replaced the one before. Either may be nil.
+	record, replaced *trust.Record
 	// isFenced is as in the last ceremony.Waiting.
 	isFenced bool
 	// session is nil while there is no mailbox to try.
@@ -83,7 +85,9 @@ func (d *Desk) Propose(p *board.Proposal) error {
 // runs: a trustee who has signed that record can sign no other, so the job must not draft another unawares.
 func (d *Desk) Resume(ctx context.Context, closing *trust.Chain, record *trust.Record) {
 	d.connect(ctx, closing)
+	d.follow(record)
 	d.saveFromMailbox(record)
+	d.collectReplaced()
 }
 
 // Collect returns the signed copies that have come, if any has a new signature. Either way it posts the statement.
@@ -94,6 +98,9 @@ func (d *Desk) Collect(ctx context.Context, w *ceremony.Waiting) ([]trust.Statem
 	}
 	d.connect(ctx, w.Chain)
 	d.isFenced = w.IsFenced
+	if record, isRecord := w.Statement().(*trust.Record); isRecord {
+		d.follow(record)
+	}
 	copies := d.returned(w)
 	if copies != nil {
 		return copies, nil
@@ -196,6 +203,7 @@ func (d *Desk) problem() error {
 // returned looks in the mailbox and the inbox. It says once what is wrong with each file that does not help.
 func (d *Desk) returned(w *ceremony.Waiting) []trust.Statement {
 	d.saveFromMailbox(w.Statement())
+	d.collectReplaced()
 	copies, useless := w.Returned(d.Inbox())
 	for _, why := range useless {
 		d.told.say(d.Log, why, why)
@@ -253,6 +261,11 @@ func (d *Desk) show(s trust.Statement) {
 
 // once remembers what has been said.
 type once struct{ said sync.Map }
+
+func (o *once) has(topic string) bool {
+	_, isSaid := o.said.Load(topic)
+	return isSaid
+}
 
 func (o *once) say(log *progress.Log, topic, text string) {
 	if _, isOld := o.said.LoadOrStore(topic, true); !isOld {
