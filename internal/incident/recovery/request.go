@@ -179,24 +179,6 @@ func exposedKeys(chain *trust.Chain) map[sig.PublicKey]bool {
 	return exposed
 }
 
-// checkRoom refuses a record of so many bytes, if it takes over half of the room that is left in
-// a trust file. The rest is for its signatures, for the trustees' briefing and for later epochs.
-func (q *request) checkRoom(size int) error {
-	if room := (trust.MaxFileBytes - len(q.view.chain.Marshal())) / 2; size > room {
-		return fmt.Errorf("the ruling is too long: its record would take %d bytes, and the trust file has room for %d. "+
-			"Name fewer changes: rule a key stolen from an entry on, or use --irregular void", size, room)
-	}
-	return nil
-}
-
-// leastBytes is a lower bound on the lines of a record that has this ruling.
-func leastBytes(ruling *ruling.Draft) int {
-	if ruling == nil {
-		return 0
-	}
-	return (len(ruling.Void) + len(ruling.Stolen)) * len("void 0 "+entry.ID{}.String()+"\n")
-}
-
 // changedOption names the first option that asks for something else than a record has.
 func (q *request) changedOption(record *trust.Record) string {
 	config, pool := q.chosenKeys(record)
