@@ -54,7 +54,7 @@ func TestAClaimPassesBetweenThePageAndTheCommandLine(t *testing.T) {
 	b.fill("Handle", "SAMPLE-44")
 	b.press("Continue", "Claim it", "Review the claim", "Sign")
 	claim := b.download("Save as a file")
-	r.cadastre(t, append([]string{"custodian", "sign", claim, "--key", r.Keys.Custodian}, offline(t)...)...)
+	r.cadastre(t, append([]string{"custodian", "sign", claim, "--key", r.Keys.Custodian, "--yes"}, offline(t)...)...)
 
 	staff := r.visit(t, "")
 	staff.openKeyFile(r.Keys.Registrars[0])
