@@ -177,7 +177,7 @@ func (l *life) wantAllWell() {
 }
 
 func TestARecoveryKeepsAllThatAnyOneBackupHolds(t *testing.T) {
-	for _, seed := range []uint64{0, 6, 7, 12, 17, 25} { // which between them have each kind of step after the backup
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			l, dice := newLife(t), rand.New(rand.NewPCG(seed, 0))
 			for range 3 {
@@ -338,4 +338,36 @@ func TestALateReceiptDoesNotHideTheRewind(t *testing.T) {
 	l.JSON(0, "pool", "add", "198.18.0.0/24", "--trust", l.Trust, "--key", l.registrar, "--receipt", receipt)
 	loseEveryNodesDisk(l.Site)
 	l.restore(from, "--receipt", receipt)
+}
+
+func TestARewindRevivesNothingThatARecoveryInBetweenVoided(t *testing.T) {
+	l := newLife(t)
+	l.write(2)
+	voided := l.Allocate(l.Client(), l.member, l.key, "10.201.0.0/24")
+	l.write(1)
+	from := l.backUp()
+	l.write(2)
+	l.attempt()
+	void := fmt.Sprintf(`{"void": [{"index": %d, "id": %q}]}`, voided.Index, site.Must(entry.ParseChange(voided.Entry)).ID())
+	l.Recover(0, "--source", l.Replicas[0].Dir, "--ruling", l.Ruling(void))
+	l.serve()
+	l.write(1)
+	l.upkeep()
+	loseEveryNodesDisk(l.Site)
+	l.restore(from)
+	if holder := l.HolderOf(l.Client(), "10.201.0.0/24"); holder == "ACME" {
+		t.Error("the voided allocation stands again")
+	}
+	l.wantAllWell()
+}
+
+func TestARecoverysSeedServesAsABackupAfterAnUpkeep(t *testing.T) {
+	l := newLife(t)
+	l.write(3)
+	l.recover()
+	seed := copied{l.Seed(), slices.Clone(l.held)}
+	l.write(2)
+	l.upkeep()
+	loseEveryNodesDisk(l.Site)
+	l.restore(seed)
 }

@@ -1,0 +1,11 @@
+# A good copy could bring no cut into the list
+
+**Found by** a model that read the code, twice.
+
+**How it showed.** Only by reading. A mirror that alone has the last rounds could withhold the hashes around the latest record's head, so that its own head, with a hole back to the start, was the only cut. And a backup that lacked an entry of its last tile brought no cut beside a later receipt.
+
+**Cause.** No cut could end before the latest record. A copy was told from a receipt by whether its last tile was whole.
+
+**Fix.** The first copy now gets a [rewind](../rewinds.md). A tree also counts if a source that is a copy of the log reaches its end.
+
+**Test.** `TestAMirrorThatWithholdsTheHashesAroundTheFloorHidesNoEarlierCopy` and `TestABackupThatLacksAnEntryOfItsLastTileIsStillACut`.

@@ -1,0 +1,44 @@
+# Rewinds: recovering from a backup that is older than the latest record
+
+## The problem
+
+A head had to extend the latest record's head, and that proof takes the hashes of the entries between a backup's end and that head. If only the backup is left, they are gone.
+After a record of version 2 there was [no cut](bugs/listed-version-2-record-leaves-no-cut.md). Version 3 added the edge, which we had thought the cure.
+It [kept only the edge's whole subtrees](bugs/listed-upkeep-after-the-backup-empties-the-registry.md) that the backup covers: 0 of 910 entries in the tester's case.
+
+## The options
+
+Only the last was built. The others fail on paper.
+
+| Option | Why not, or why |
+|---|---|
+| End each upkeep by asking for a backup | It is a warning, and the disaster can come first. |
+| Put proofs from earlier checkpoints in the record | A backup can end at any round, and the record's drafter does not know which. It helps no record that is signed already. |
+| Have witnesses keep such proofs | They retain thinned checkpoints, so a backup would lose its end. It is a new stored format at forty parties. |
+| A record whose head is shorter than the last | Every released node and client refuses it. Earlier rulings name indexes, which would then mean other entries. |
+| Adopt the backup as the content of a hole | Its entries would have no proof under any later root, so `history` and receipts would need a second tree. |
+| **The backup's tree, and then blanks up to past the last head** | Chosen. |
+
+A blank is a hole with a fixed hash. Holes already work in the replay, seeds, mirrors, notices and watches, also across a lost record. Heads still grow, so the rule that nodes and clients apply to a record is unchanged.
+Earlier rulings keep their indexes, so what a recovery in between voided stays void.
+
+## What is new
+
+[One rule](../docs/spec/trust.md#rewinds), for trustees and readers of certificates. We had hoped for none, since a head may already go on past a lost floor. But that takes a later tree which witnesses signed, and none signed this one.
+
+- The kept tree must be a record's head, or a note of an earlier epoch. Retired witnesses could sign any such note, so more than may lie of its signers must still be in office.
+  A backup from before most witnesses were replaced therefore gives no rewind to its own end. Make a backup after such an upkeep.
+- A trustee's check works the rewind out from its own sources, and refuses it if they hold anything later that it could keep.
+- Where two blanks meet, the tree has a root that the log never had. An earlier upkeep's head can lie just there, and would be called a bad upkeep. So such a size counts as unknown.
+  That is asked of each tree, and not of the pool: otherwise a draft's blanks would hide the true log from the trustee who has it.
+
+The cut is named by the new head, since the record, the trustees' flag and their screens all compare that. The refusal says how many entries it keeps.
+The cut at the bare record's head is no longer listed when it keeps less, but it still works, for trustees whose programs are older.
+
+## What it does not do
+
+If a receipt or a damaged copy proves later entries too, the trustees must still choose between those and the backup's. No one tree holds both.
+
+## Numbers
+
+Forty seeds of `TestARecoveryKeepsAllThatAnyOneBackupHolds` passed, and six run in CI. On a loaded machine, a rewind from 270,011 entries to a backup of 70,010 took 1.6 s, with 4 witnesses.
