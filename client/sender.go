@@ -47,7 +47,7 @@ type write struct {
 
 func newWrite(change *Change, result *Result) *write {
 	w := &write{change: change, id: change.ID(), doubt: change.InDoubt, result: result}
-	w.wire.Entry, w.wire.AsSeen, w.wire.Group = change.Bytes(), change.AsSeen, change.Group
+	w.wire.Entry, w.wire.AsSeen = change.Bytes(), change.AsSeen
 	w.wire.NoAssignments = change.Keeps && change.Op.Code() == entry.CodeTransfer
 	for _, d := range change.Documents {
 		w.wire.Documents = append(w.wire.Documents, d)

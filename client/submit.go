@@ -124,7 +124,9 @@ func sendInBatches(ctx context.Context, changes []*Change, send func(context.Con
 	results := make([]Result, len(changes))
 	var batch []*write
 	var size, keys int
+	var groups api.GroupNumbers
 	for i, change := range changes {
+		group := groups.Next(change.Group)
 		if err := change.Check(); err != nil {
 			results[i].Err = &RefusedError{Reason: err.Error()}
 			continue
@@ -135,7 +137,9 @@ func sendInBatches(ctx context.Context, changes []*Change, send func(context.Con
 			send(ctx, batch)
 			batch, size, keys = nil, 0, 0
 		}
-		batch = append(batch, newWrite(change, &results[i]))
+		w := newWrite(change, &results[i])
+		w.wire.Group = group
+		batch = append(batch, w)
 		size, keys = size+change.size(), keys+newKeys
 	}
 	send(ctx, batch)

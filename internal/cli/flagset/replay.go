@@ -1,6 +1,7 @@
 package flagset
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -35,7 +36,14 @@ func (flags *Replay) Run(cmd *cobra.Command, since checkpoint.Number, use func(e
 		}
 		defer lock.Close()
 	}
-	seen := flags.remembered(chain) // first, since other commands may move it on
+	var seen checkpoint.Number
+	memory := flags.memory(chain)
+	if memory != nil {
+		defer memory.Close()
+		if head := memory.Head(); head != nil { // first, since other commands may move it on
+			seen = head.Number
+		}
+	}
 	log, err := exporter.Open(cmd.Context(), chain, flags.Sources, progress.Until(cmd.Context().Done(), cmd.ErrOrStderr()))
 	if err == nil && flags.Dir != "" {
 		err = log.Resume(flags.Dir)
@@ -49,6 +57,14 @@ func (flags *Replay) Run(cmd *cobra.Command, since checkpoint.Number, use func(e
 	if err == nil && view.Checkpoint.Less(seen) {
 		err = fmt.Errorf("nothing was done, since this client has seen checkpoint %s, and the nodes that answer have only %s; try again", seen, view.Checkpoint)
 	}
+	if err == nil && memory != nil {
+		err = log.RememberIn(cmd.Context(), memory)
+		// A full disk, or an intruder's round without a seal, must not stop the routers' feeds.
+		if _, isFork := errors.AsType[*client.ForkError](err); err != nil && !isFork {
+			fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: checkpoint %s cannot be remembered, so a later run may go back behind it: %v\n", view.Checkpoint, err)
+			err = nil
+		}
+	}
 	if err == nil {
 		err = use(past, view)
 	}
@@ -58,20 +74,13 @@ func (flags *Replay) Run(cmd *cobra.Command, since checkpoint.Number, use func(e
 	return past, view, err
 }
 
-// remembered returns the checkpoint that the replay must reach. An export needs no memory, so one that cannot be opened demands nothing.
-func (flags *Replay) remembered(chain *trust.Chain) (seen checkpoint.Number) {
+// memory has the checkpoint that the replay must reach, or is nil. An export needs none, so one that cannot be opened demands nothing.
+func (flags *Replay) memory(chain *trust.Chain) *client.Client {
 	if len(flags.Sources) > 0 && !flags.AsClient {
-		return seen
+		return nil
 	}
-	c, err := client.New(chain, client.Options{Dir: flags.Memory})
-	if err != nil {
-		return seen
-	}
-	defer c.Close()
-	if head := c.Head(); head != nil {
-		seen = head.Number
-	}
-	return seen
+	c, _ := client.New(chain, client.Options{Dir: flags.Memory})
+	return c
 }
 
 func (flags *Replay) Add(cmd *cobra.Command) {

@@ -103,7 +103,8 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 		}
 		return saveDraft(cmd, s.change, f.out)
 	}
-	if err = s.run(nil); client.OutcomeOf(err) == api.Refused {
+	err = s.run(nil)
+	if sent, ok := errors.AsType[writeError](err); ok && client.OutcomeOf(sent.error) == api.Refused {
 		return d.unlessAwaited(op, err)
 	}
 	return err

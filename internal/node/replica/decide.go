@@ -207,7 +207,7 @@ func (m *admitter) newPendingBatch(a attempt, batch []server.Submission, changes
 			continue
 		}
 		b.prepared[i] = prepare(batch[i])
-		b.plain = b.plain && c.Op.Code() != entry.CodeErase && !m.finder.mayRepeat(c) && len(rules.NewKeys(c.Op)) == 0
+		b.plain = b.plain && c.Op.Code() != entry.CodeErase && !m.finder.mayRepeat(c) && (batch[i].Group == 0 || !m.finder.mayBeOld(c)) && len(rules.NewKeys(c.Op)) == 0
 	}
 	b.formGroups(batch)
 	return b
@@ -278,7 +278,7 @@ func (m *admitter) consultLog(ctx context.Context, b *pendingBatch) {
 		if op, erases := c.Op.(*entry.Erase); erases {
 			b.prepared[i].target = m.readTarget(c, op)
 		}
-		if m.finder.mayRepeat(c) {
+		if m.finder.mayRepeat(c) || b.prepared[i].group != nil {
 			b.decisions[i] = m.finder.findRepeat(ctx, c)
 		}
 	}

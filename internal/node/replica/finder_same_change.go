@@ -72,6 +72,13 @@ func (f *changeFinder) mayRepeat(c logged) bool {
 	return ordered || c.Op.Code() == entry.CodeAddEvidence || namesTrustees(f.line.Load().tip().epoch(), c.Change)
 }
 
+// mayBeOld reports whether c may have been saved before the recent part of the log. The rules
+// would refuse such a repeat, and so stop the other changes of its group.
+func (f *changeFinder) mayBeOld(c logged) bool {
+	_, recent, end := f.recent.search(c.firstKey())
+	return !recent && c.Stamp.Seen < end
+}
+
 // findRepeat looks for a change in the old part of the log. The decision has no outcome if it is not there.
 func (f *changeFinder) findRepeat(ctx context.Context, c logged) decision {
 	chain := f.line.Load().tip().chain

@@ -233,3 +233,12 @@ func TestAGroupAwaitsItsTurnInTheNameOfItsWideChange(t *testing.T) {
 	g.at(0).leader.Load().wide.join(anothers.Change.ID())
 	g.saveAll(batch)
 }
+
+func TestASavedChangeStopsNoGroupAfterARestart(t *testing.T) {
+	g := newRegistry(t, 1)
+	saved := g.fresh()
+	g.save(0, saved)
+	g.restart(0)
+	g.save(0, g.fresh())
+	g.saveAll(inGroup(1, saved, g.fresh()))
+}

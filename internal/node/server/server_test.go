@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -248,5 +249,32 @@ func TestNothingOfAGroupFollowsAMalformedChange(t *testing.T) {
 	status, body := exchange(dialFrom(t, 2, r.URL()), post(api.PathSubmit, string(must(json.Marshal(api.SubmitRequest{Changes: group})))))
 	if status != http.StatusBadRequest {
 		t.Errorf("got %d: %s", status, body)
+	}
+}
+
+// groupsSeen notes the groups of the changes that reach the backend.
+type groupsSeen struct {
+	*servertest.Registry
+	batch []server.Submission
+}
+
+func (g *groupsSeen) Submit(ctx context.Context, batch []server.Submission) []server.Result {
+	g.batch = batch
+	return g.Registry.Submit(ctx, batch)
+}
+
+func TestTwoGroupsWithOneNumberDoNotJoinOverAMalformedChange(t *testing.T) {
+	backend := &groupsSeen{Registry: servertest.New(t)}
+	add := func(block string) api.Submission {
+		return api.Submission{Entry: backend.Change(&entry.AddNumbers{Range: servertest.Range(block)}, "registrar").Bytes(), Group: 1}
+	}
+	body, _ := json.Marshal(api.SubmitRequest{Changes: []api.Submission{add("20.0.0.0/24"), add("20.0.1.0/24"), {Entry: []byte("junk")}, add("20.0.2.0/24")}})
+	reply, err := http.Post(servertest.Serve(t, backend, server.Config{})+api.PathSubmit, "application/json", bytes.NewReader(body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reply.Body.Close()
+	if b := backend.batch; len(b) != 3 || !b[1].Continues(b[0]) || b[2].Continues(b[1]) {
+		t.Errorf("the backend got %v", b)
 	}
 }

@@ -69,7 +69,9 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, arrived time.Time, changes []api
 	reply := api.SubmitReply{Results: make([]api.Result, len(changes))}
 	var batch []Submission
 	var positions []int
+	var groups api.GroupNumbers
 	for i, sent := range changes {
+		group := groups.Next(sent.Group)
 		change, err := entry.ParseChange(sent.Entry)
 		if len(sent.Documents) > 0 && !s.mayCarryDocuments(ctx) {
 			err = direct.ErrPlainCall
@@ -82,7 +84,7 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, arrived time.Time, changes []api
 			reply.Results[i] = api.Result{Outcome: api.Refused, Reason: err.Error()}
 			continue
 		}
-		batch, positions = append(batch, Submission{change, sent.Documents, addressOf(ctx.RemoteAddr()), sent.AsSeen, sent.NoAssignments, sent.Group}), append(positions, i)
+		batch, positions = append(batch, Submission{change, sent.Documents, addressOf(ctx.RemoteAddr()), sent.AsSeen, sent.NoAssignments, group}), append(positions, i)
 	}
 	if len(batch) > 0 {
 		if why := s.writer.Shed(batch); why != nil { // here, since a goroutine and its timers would double a refusal's cost

@@ -287,6 +287,7 @@ func TestAlteredResponseIsRefused(t *testing.T) {
 	for _, edit := range [][2]string{
 		{`"ALPHA"`, `"BETA"`}, {`"length":29`, `"length":28`}, {`"name":"SHOP",`, ``}, {`{"rdap`, `{"port43":null,"rdap`}, {`{"rdap`, `{"name":"X","rdap`},
 		{`{"rdap`, `{"NAME":"X","rdap`}, {`_checkpoint":"2`, `_checkpoint":"3`}, {`"head":"`, `"x":"","head":"`}, {`"answer":"D`, `"answer":"E`}, {"}}\n", "}}{}"},
+		{`"name":"SHOP",`, "\n\"name\":\"SHOP\",\r              \n"},
 	} {
 		if _, err := Verify(s.Trust, bytes.Replace(body, []byte(edit[0]), []byte(edit[1]), 1)); err == nil {
 			t.Errorf("accepted %s in place of %s", edit[1], edit[0])

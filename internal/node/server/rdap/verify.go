@@ -19,6 +19,9 @@ func Is(file []byte) bool { return bytes.Contains(file, []byte(`"rdapConformance
 // Verify checks a saved response. Its spacing and the order of its members may
 // have changed, and nothing else.
 func Verify(chain *trust.Chain, file []byte) ([]reading.Proven, error) {
+	if err := reading.CheckVisible(file); err != nil {
+		return nil, fmt.Errorf("the RDAP response: %w", err)
+	}
 	var saved, written map[string]any
 	if err := codec.StrictJSON(file, &saved); err != nil {
 		return nil, fmt.Errorf("the RDAP response is malformed (save its body alone, without HTTP headers): %w", err)

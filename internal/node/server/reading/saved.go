@@ -1,6 +1,7 @@
 package reading
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -148,4 +149,15 @@ func (r *Reading) Judge(chain *trust.Chain, altered error) (Proven, error) {
 		}
 	}
 	return p, nil
+}
+
+// CheckVisible refuses a saved answer with a carriage return inside a line. A terminal would write what follows it over the proven text.
+func CheckVisible(file []byte) error {
+	number := 0
+	for line := range bytes.Lines(file) {
+		if number++; bytes.ContainsRune(bytes.TrimLeft(bytes.TrimRight(line, "\r\n"), " \t\r"), '\r') {
+			return fmt.Errorf("line %d has a carriage return before its end, which can hide its text: save the answer again, with LF or CRLF", number)
+		}
+	}
+	return nil
 }

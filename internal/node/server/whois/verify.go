@@ -23,6 +23,9 @@ func Is(file []byte) bool {
 // Verify checks a saved answer, or several in a row. Line ends and trailing
 // blanks may have changed, and nothing else.
 func Verify(chain *trust.Chain, file []byte) ([]reading.Proven, error) {
+	if err := reading.CheckVisible(file); err != nil {
+		return nil, fmt.Errorf("the WHOIS answer: %w", err)
+	}
 	lines := cleanLines(bytes.TrimPrefix(file, []byte("\ufeff")))
 	var proven []reading.Proven
 	for at := 0; at < len(lines); {

@@ -229,7 +229,7 @@ func TestAlteredAnswerIsRefused(t *testing.T) {
 	}
 	lines := strings.Split(strings.TrimSpace(reply), "\n")
 	for i, line := range lines {
-		for _, instead := range [][]string{nil, {line, "org: BETA"}, {"org: BETA", line}, {line[:len(line)/2] + "_" + line[min(len(line), len(line)/2+1):]}} {
+		for _, instead := range [][]string{nil, {line + "x\r "[min(len(line), 1):] + strings.Repeat(" ", len(line))}, {line, "org: BETA"}, {"org: BETA", line}, {line[:len(line)/2] + "_" + line[min(len(line), len(line)/2+1):]}} {
 			if _, err := Verify(s.Trust, []byte(strings.Join(slices.Concat(lines[:i], instead, lines[i+1:]), "\n"))); err == nil {
 				t.Errorf("accepted line %d as %.80q", i+1, instead)
 			}
