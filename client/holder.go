@@ -25,6 +25,10 @@ func (c *Client) Holder(ctx context.Context, name string) (*state.Holder, error)
 	if err != nil {
 		return nil, err
 	}
+	if names.IsShort(q.Handle) { // The refusal leaves out whoever has that handle, or a hurried reader would copy a squatter's identity.
+		_, err := names.Directory{}.One(q.Handle, names.Holder)
+		return nil, fmt.Errorf("%w. If it is truly a handle, `cadastre lookup holder:%s` shows its holder's identity", err, q.Handle)
+	}
 	answer, err := c.LookupAll(ctx, q)
 	if err != nil {
 		return nil, err

@@ -6,7 +6,7 @@
 
 **Cause.** Clients took all but 64 digits for a handle.
 
-**Fix.** A client cannot prove which identities begin so. It therefore refuses 16 hexadecimal digits, in every command, and gives the identity of any holder with that handle. A description no longer prints such a handle bare. See [one resolver](../one-resolver.md).
+**Fix.** A client cannot prove which identities begin so. It therefore refuses 16 hexadecimal digits, in every command but `lookup holder:`. The first refusal listed the squatter's whole identity, which was the only thing in it to copy, and the script rightly still failed. A description no longer prints such a handle bare. See [one resolver](../one-resolver.md).
 
 **Test.** `TestNoCommandTakesAShortIdentityForASquatter` and `TestAClientTakesNoShortIdentityForAHandle`.
 

@@ -38,13 +38,13 @@ func TestNoCommandTakesAShortIdentityForASquatter(t *testing.T) {
 	squatter, _ := s.Enrol(s.Client(), short)
 	for _, name := range []string{short, "holder:" + short} {
 		for _, args := range [][]string{
-			{"lookup", name}, {"holdings", name}, {"history", name}, {"watch", name, "--once"},
+			{"lookup", short}, {"holdings", name}, {"history", name}, {"watch", name, "--once"},
 			{"transfer", "100.64.9.0/24", "--to", name, "--key", keyFile, "--out", sale},
 		} {
-			s.wantRefusal(append(args, "--trust", s.Trust), "holder:"+squatter.String(), "all its 64 digits")
+			s.wantRefusal(append(args, "--trust", s.Trust), "!"+squatter.String(), "all its 64 digits", "lookup holder:"+short)
 		}
 	}
-	s.Expect(s.must("lookup", "--trust", s.Trust, "holder:"+squatter.String()), short)
+	s.Expect(s.must("lookup", "--trust", s.Trust, "holder:"+short), squatter.String(), "also mean the holder whose identity begins so")
 	s.Expect(s.must("lookup", "--trust", s.Trust, "100.64.1.0/24"), s.buyer.String())
 
 	s.must("audit", "--trust", s.Trust, "--dir", s.AuditDir)

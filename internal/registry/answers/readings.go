@@ -14,9 +14,12 @@ import (
 )
 
 // OtherReadings returns what else a reader may have meant by text, which was taken for a handle or for numbers.
-// It refuses a handle that may be the start of an identity, since no answer could be proven to be the right one.
+// It refuses what may be the start of an identity, unless "holder:" says that it is a handle.
 func OtherReadings(ctx context.Context, c *client.Client, text, handle string, numbers number.Range) ([]names.Reading, error) {
 	if names.IsShort(handle) {
+		if text = strings.TrimSpace(text); state.HolderName(text) != text {
+			return names.Directory{}.Readings(handle, names.Holder), nil
+		}
 		_, err := c.Holder(ctx, handle)
 		return nil, err
 	}
@@ -37,5 +40,9 @@ func OtherReadings(ctx context.Context, c *client.Client, text, handle string, n
 
 // AlsoMeans words one of OtherReadings.
 func AlsoMeans(text string, taken number.Range, other names.Reading) string {
-	return strconv.Quote(text) + " is taken for " + taken.String() + ". It can also mean " + other.String() + "."
+	means := "a handle"
+	if taken.Valid() {
+		means = taken.String()
+	}
+	return strconv.Quote(text) + " is taken for " + means + ". It can also mean " + other.String() + "."
 }

@@ -67,7 +67,9 @@ func (r *Reader) lookup(ctx context.Context, request LookupRequest) (Lookup, err
 	l := r.showAnswer(q, a)
 	for _, other := range others {
 		l.Warnings = append(l.Warnings, Warning{Kind: "reading", Title: "That can mean something else too", Text: answers.AlsoMeans(request.Query, q.Range, other)})
-		l.Links = append(l.Links, Link{"Look up " + other.Spelling(), other.Spelling()})
+		if spelling := other.Spelling(); spelling != "" {
+			l.Links = append(l.Links, Link{"Look up " + spelling, spelling})
+		}
 	}
 	switch {
 	case answers.LacksHolder(a.Answer.Answer):
