@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -94,8 +95,11 @@ func newSite(page fs.FS, chain *trust.Chain, release string) (*Site, error) {
 	return &Site{files, workerPolicy(chain)}, nil
 }
 
+// policyHost is all that a policy can name, which is no IPv6 address, and no name with an underscore.
+var policyHost = regexp.MustCompile(`^[A-Za-z0-9-]+(\.[A-Za-z0-9-]+)*\.?$`)
+
 // workerPolicy allows any HTTPS, since a recovery may move every node to where no policy could foresee.
-// Plain HTTP may go only to the hosts that have such a node now.
+// Plain HTTP may go only to the hosts that have such a node now, unless the policy cannot name one of them.
 func workerPolicy(chain *trust.Chain) string {
 	config := chain.Current().Config
 	nodes := slices.Clone(config.Replicas)
@@ -104,9 +108,12 @@ func workerPolicy(chain *trust.Chain) string {
 	}
 	sources := []string{"https:"}
 	for _, node := range nodes {
-		// A policy has no way to name an IPv6 address, and other signs would end its list.
-		if u, err := url.Parse(node); err == nil && u.Scheme == "http" && !strings.ContainsAny(u.Hostname(), ":;,'* ") {
+		switch u, err := url.Parse(node); {
+		case err != nil || u.Scheme != "http":
+		case policyHost.MatchString(u.Hostname()):
 			sources = append(sources, "http://"+u.Hostname()+":*")
+		default:
+			sources = append(sources, "http:")
 		}
 	}
 	slices.Sort(sources)

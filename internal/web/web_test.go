@@ -53,7 +53,7 @@ func TestTheDigestCoversEveryFileButTheRegistrys(t *testing.T) {
 }
 
 func TestOnlyTheWorkerMayReachTheRegistry(t *testing.T) {
-	handler := siteFor(t, "https://a.example", "http://127.0.0.1:8080", "http://a;script-src*:1", "http://[::1]:1").Handler()
+	handler := siteFor(t, "https://a.example", "http://127.0.0.1:8080").Handler()
 	for path, want := range map[string]string{
 		"/": "connect-src 'self';", "/ui/dom.js": "connect-src 'self';", "/worker.js": "connect-src http://127.0.0.1:* https:\n", "/calls.d.ts": "", "/ui/": "",
 	} {
@@ -64,6 +64,14 @@ func TestOnlyTheWorkerMayReachTheRegistry(t *testing.T) {
 		}
 		if path == "/" && !strings.Contains(reply.Body.String(), pagePolicy) {
 			t.Errorf("the file has no policy of its own: %s", reply.Body)
+		}
+	}
+}
+
+func TestTheWorkerMayReachAHostThatNoPolicyCanName(t *testing.T) {
+	for _, node := range []string{"http://[::1]:1", "http://a_b:1", "http://a;script-src*:1"} {
+		if policy := siteFor(t, node).WorkerPolicy; !strings.HasSuffix(policy, "; connect-src http: https:") {
+			t.Errorf("for %s, the policy is %s", node, policy)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func TestAnyoneCanLookUpAndVerify(t *testing.T) {
 	b.inspect("start")
 
 	b.lookUp("10.1.0.5")
-	b.sees(proven, "of 8 witnesses", "before it was read", "SAMPLE-1", "CAFE", "AS4200000001")
+	b.sees(proven, "of 8 witnesses", " ago.", "SAMPLE-1", "CAFE", "AS4200000001")
 	b.isAt("Look up")
 	b.inspect("lookup")
 	b.screenshot("page", chromedp.CaptureScreenshot())

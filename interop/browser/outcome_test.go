@@ -51,11 +51,7 @@ func TestAnUnknownOutcomeOutlastsAReloadAndIsMadeOnce(t *testing.T) {
 	before := l.honest.View().Tree.N
 	b.reviewRoute("10.1.0.0/24", "AS64496")
 	b.press("Sign")
-	select {
-	case <-saved:
-	case <-time.After(time.Until(b.giveUpAt())):
-		t.Fatalf("nothing was sent. The page shows:\n%s", b.text())
-	}
+	b.awaits(saved)
 	size := l.honest.View().Tree.N
 	b.open("") // while it is still trying
 	b.sees(banner, "Settle: Let AS64496 announce 10.1.0.0/24")
@@ -202,6 +198,9 @@ var down = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(htt
 
 func (l *liar) asAlice(t *testing.T) *tab {
 	t.Helper()
-	key := trusttest.Key("ALICE")
-	return l.at(t, member{"ALICE", writeFile(t, "key", sig.MarshalKeyFile(key)), key.Public().String()})
+	return l.at(t, member{"ALICE", aliceKeyFile(t), trusttest.Key("ALICE").Public().String()})
+}
+
+func aliceKeyFile(t *testing.T) string {
+	return writeFile(t, "key", sig.MarshalKeyFile(trusttest.Key("ALICE")))
 }

@@ -152,6 +152,30 @@ func (b *tab) until(function string, arguments ...string) {
 	}
 }
 
+// awaits waits for a stand-in for a node to be asked.
+func (b *tab) awaits(asked <-chan struct{}) {
+	b.t.Helper()
+	select {
+	case <-asked:
+	case <-time.After(time.Until(b.giveUpAt())):
+		b.t.Fatalf("nothing was sent. The page shows:\n%s", b.text())
+	}
+}
+
+// awaitsAddress waits for the tab to be at another site. No script runs while it is on its way.
+func (b *tab) awaitsAddress(prefix string) {
+	b.t.Helper()
+	for end := b.giveUpAt(); ; time.Sleep(20 * time.Millisecond) {
+		at, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](`document.readyState === "complete" ? location.href : ""`))
+		if err == nil && strings.HasPrefix(at, prefix) {
+			return
+		}
+		if time.Now().After(end) {
+			b.t.Fatalf("the tab is at %q, and not at %s: %v", at, prefix, err)
+		}
+	}
+}
+
 // open loads the page afresh, at an address such as "#/lookup?q=10.1.0.0", or at a whole link.
 func (b *tab) open(address string) *tab {
 	b.t.Helper()
@@ -236,17 +260,23 @@ func (b *tab) value(label string) string {
 func (b *tab) choose(label string, files ...string) {
 	b.t.Helper()
 	b.until("focus", "input[type=file]", label)
+	b.give(files...)
+}
+
+// give gives files to the picker that has the focus, even while the page is busy.
+func (b *tab) give(files ...string) {
+	b.t.Helper()
 	// The page may replace the picker at once, so nothing more is asked about it.
 	picker := evaluate[*runtime.RemoteObject](b, "document.activeElement")
 	command(b, dom.SetFileInputFiles, dom.SetFileInputFilesParams{Files: files, ObjectID: picker.ObjectID})
 }
 
-// drop drags a file onto the picker with that label.
-func (b *tab) drop(label, file string) {
+// drop drags files onto the picker with that label.
+func (b *tab) drop(label string, files ...string) {
 	b.t.Helper()
 	b.until("focus", "input[type=file]", label)
 	at := evaluate[[]float64](b, "(({ x, y, width, height }) => [x + width / 2, y + height / 2])(document.activeElement.getBoundingClientRect())")
-	data := &input.DragData{Items: []*input.DragDataItem{}, Files: []string{file}, DragOperationsMask: 1}
+	data := &input.DragData{Items: []*input.DragDataItem{}, Files: files, DragOperationsMask: 1}
 	command(b, input.DispatchDragEvent, input.DispatchDragEventParams{Type: "dragEnter", X: at[0], Y: at[1], Data: data})
 	command(b, input.DispatchDragEvent, input.DispatchDragEventParams{Type: "drop", X: at[0], Y: at[1], Data: data})
 }

@@ -53,6 +53,16 @@ type draft struct {
 	request entry.Hash
 	// shown is what the last review said that the draft does.
 	shown []Effect
+	// redraft asks the drafter again what a form of this page asked. A draft from elsewhere has none.
+	redraft func(context.Context) (*client.Change, error)
+}
+
+func (of *draft) isSigned() bool {
+	return slices.ContainsFunc(of.changes, func(c *client.Change) bool { return len(c.Signatures) > 0 })
+}
+
+func (of *draft) wasSent() bool {
+	return slices.ContainsFunc(of.changes, func(c *client.Change) bool { return c.InDoubt })
 }
 
 // New returns an empty desk.

@@ -98,7 +98,7 @@ func (p *page) reload() {
 
 func keyOf(name string) string { return trusttest.Key(name).Public().String() }
 
-func (p *page) asked(given ...string) Asked { return Asked{keyOf(p.name), given} }
+func (p *page) asked(given ...string) Asked { return Asked{Signer: keyOf(p.name), Answers: given} }
 
 func (p *page) secret() Secret { return Secret{File: sig.MarshalKeyFile(trusttest.Key(p.name))} }
 

@@ -1,11 +1,11 @@
 package jobs
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,15 +13,21 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/internal/registry/precheck"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/internal/web/bridge"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
 )
 
 // Asked is what every drafting call takes.
 type Asked struct {
 	Signer  string  `json:"signer"`
 	Answers answers `json:"answers,omitempty"`
+	// Shown is what the form showed of the thing that it edits.
+	Shown []drafter.Field `json:"shown,omitempty"`
 }
 
 func (a *Asked) asked() *Asked { return a }
@@ -40,24 +46,33 @@ func drafting[Request any, P interface {
 }](d *Desk, build func(*drafter.Drafter, Request) entry.Op) bridge.Call {
 	return call(func(ctx context.Context, r Request) (Drafted, error) {
 		asked := *P(&r).asked()
-		dr, err := d.drafter(ctx, asked)
-		if err != nil {
+		if _, err := d.signer(asked.Signer); err != nil {
 			return Drafted{}, err
+		}
+		afresh := func(ctx context.Context) (change *client.Change, _ error) {
+			dr, err := d.drafter(ctx, asked)
+			if err == nil {
+				change, _, err = dr.Change(build(dr, r))
+			}
+			return change, err
 		}
 		bare := r
 		*P(&bare).asked() = Asked{Signer: asked.Signer}
 		text, _ := json.Marshal(bare) // it came from JSON
 		request := entry.Sum("cadastre/page-request/v1\n", fmt.Appendf(nil, "%T %s", r, text))
+		made := &draft{request: request}
 		change, err := d.sentFor(request)
 		if change == nil && err == nil {
-			change, _, err = dr.Change(build(dr, r))
+			made.redraft = afresh
+			change, err = afresh(ctx)
 		}
 		if q := asked.Answers.question(err); q != nil {
 			return Drafted{Question: q}, nil
 		} else if err != nil {
 			return Drafted{}, err
 		}
-		return d.put(&draft{changes: client.Bundle{change}, request: request}), nil
+		made.changes = client.Bundle{change}
+		return d.put(made), nil
 	})
 }
 
@@ -157,6 +172,15 @@ func contact(d *drafter.Drafter, r ContactRequest) entry.Op {
 		d.Fail(errors.New("give the contact at least one role"))
 	}
 	added := entry.Contact{Key: publicKey(d, r.Key), Roles: d.Roles(strings.Join(r.Roles, ",")), Details: details(d, r.Details)}
+	if len(r.Shown) > 0 {
+		present := d.FindHolder(r.Holder).Contact(added.Key)
+		if !present.Live {
+			d.Fail(errors.New("this contact has been removed since this form was opened"))
+		}
+		if now := headline.Roles(present.Roles.Within(present.Range)); now != r.shown("roles") {
+			d.Fail(fmt.Errorf("this contact has changed since this form was opened, and now has %s: open the form again", now))
+		}
+	}
 	limit := &r.Range
 	if r.Range == "" {
 		limit = nil
@@ -210,7 +234,9 @@ func holderFields(d *drafter.Drafter, r HolderFieldsRequest) entry.Op {
 	if len(r.Fields) == 0 {
 		d.Fail(errNoFields)
 	}
-	return &entry.SetFields{Fields: d.Fields(fields.Self, r.Fields, r.Answers.published()), Holder: d.Holder(r.Holder)}
+	written, holder := d.Fields(fields.Self, r.Fields, r.Answers.published()), d.FindHolder(r.Holder)
+	r.checkShown(d, written, holder.Fields)
+	return &entry.SetFields{Fields: written, Holder: holder.ID}
 }
 
 type RecordRequest struct {
@@ -235,7 +261,37 @@ func record(d *drafter.Drafter, r RecordRequest) entry.Op {
 		d.Fail(errors.New("a deletion takes no fields"))
 	}
 	options := drafter.RecordOptions{At: r.At, Holding: r.Holding, Replace: action == entry.CodeCreateRecord && r.Answers.give(precheck.Replace)}
-	return d.Record(action, d.Numbers(r.Range), d.Fields(fields.Numbers, r.Fields, r.Answers.published()), options)
+	name := entry.Name{Kind: entry.KindAssignment, Range: d.Numbers(r.Range)}
+	written, at := d.Fields(fields.Numbers, r.Fields, r.Answers.published()), name.Range
+	if r.Holding {
+		name.Kind = entry.KindHolding
+	}
+	if r.At != "" {
+		at = d.Numbers(r.At)
+	}
+	if !d.Ready() {
+		return nil
+	}
+	pieces, err := piecesOf(d.Ctx, d.Client, name, at)
+	d.Fail(err)
+	switch {
+	case action == entry.CodeEditRecord && len(pieces) == 0:
+		d.Fail(errors.New("this record has been deleted since this form was opened"))
+	case action == entry.CodeEditRecord:
+		for _, piece := range pieces {
+			r.checkShown(d, written, piece.Fields)
+		}
+	case action == entry.CodeCreateRecord && len(r.Fields) > 0 && len(pieces) == 1 && pieces[0].Range == at && len(inforce.Describing(pieces)) == 0:
+		// Routes are kept in a record that no screen lists as one, so to add that record is to edit it.
+		action, options.Replace = entry.CodeEditRecord, false
+	}
+	return d.Record(action, name.Range, written, options)
+}
+
+// piecesOf returns the pieces that a record has among some numbers.
+func piecesOf(ctx context.Context, c *client.Client, name entry.Name, at number.Range) ([]state.Record, error) {
+	pieces, err := c.Records(ctx, at)
+	return slices.DeleteFunc(pieces, func(p state.Record) bool { return p.Name != name }), err
 }
 
 type RouteRequest struct {
@@ -247,7 +303,7 @@ type RouteRequest struct {
 }
 
 func route(d *drafter.Drafter, r RouteRequest) entry.Op {
-	routing, maxLength := d.Routing(""), int(count(d, "a prefix length", r.MaxLength, 8, 0))
+	routing, maxLength := d.Routing(""), int(count(d, "a prefix length", strings.TrimPrefix(r.MaxLength, "/"), 8, 0))
 	if r.Remove {
 		return routing.Write(routing.Remove(r.Prefix, r.Origin, maxLength))
 	}
@@ -286,12 +342,15 @@ type WithdrawalRequest struct {
 
 func (d *Desk) withdrawal(dr *drafter.Drafter, r WithdrawalRequest) entry.Op {
 	found, err := d.find(r.Draft)
-	if err != nil || len(found.changes) != 1 {
-		dr.Fail(cmp.Or(err, errors.New("only a single sale can be withdrawn here")))
+	if dr.Fail(err); err != nil {
 		return nil
 	}
 	found.mu.Lock()
 	defer found.mu.Unlock()
+	if len(found.changes) != 1 {
+		dr.Fail(errors.New("only a single sale can be withdrawn here"))
+		return nil
+	}
 	sale := found.changes[0]
 	if !dr.CanWithdraw(sale, "this draft") {
 		return nil

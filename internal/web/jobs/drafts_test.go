@@ -32,7 +32,10 @@ func TestAnEnrolmentIsApprovedFromItsFile(t *testing.T) {
 	_, err = saved.Verify(s.Trust)
 	must(t, err)
 	carol.finish(carol.draft("draftHolderFields", HolderFieldsRequest{carol.asked(), "CAROL", pairs("phone=+27 21 555 0100")}))
-	misses(t, carol.sign(carol.draft("draftHolderFields", HolderFieldsRequest{carol.asked(), "CAROL", pairs("name=Another")})), "The registrar")
+	rename := HolderFieldsRequest{carol.asked(), "CAROL", pairs("name=Another")}
+	carol.refuses("draftHolderFields", rename, "has changed since this form was opened")
+	rename.Shown = pairs("name=Carol's Café")
+	misses(t, carol.sign(carol.draft("draftHolderFields", rename)), "The registrar")
 }
 
 func TestAClaimNeedsTheMemberTheCustodianAndTheRegistrar(t *testing.T) {
@@ -101,9 +104,9 @@ func TestRecordsAndRoutesShowWhatTheyWriteOver(t *testing.T) {
 	r.Fields, r.Answers = pairs("netname=BISTRO"), nil
 	r.Answers = alice.asks("draftRecord", r, "would lose its fields")
 	shows(t, alice.review(alice.draft("draftRecord", r)).Effects[0].Losses, "owner")
-	r.Action = "edit"
+	r.Action, r.Shown = "edit", pairs("netname=CAFE")
 	draft := alice.draft("draftRecord", r)
-	shows(t, alice.review(draft), "for ALICE", `"BISTRO" (now "CAFE")`)
+	shows(t, alice.review(draft), "for ALICE", `"BISTRO"`, `Until now: "CAFE"`)
 	alice.finish(draft)
 	r.Action, r.Fields = "delete", nil
 	draft = alice.draft("draftRecord", r)

@@ -14,7 +14,6 @@ import (
 	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/internal/registry/routes"
-	"meridian.example/cadastre/state"
 )
 
 // An Effect is what one change does.
@@ -133,10 +132,10 @@ func (e *Effect) warnIfOver(known *holders, transfer *client.Change) {
 }
 
 func (e *Effect) addRecord(known *holders, op *entry.RecordOp) {
-	pieces, err := known.client.Records(known.ctx, op.Addresses)
+	pieces, err := piecesOf(known.ctx, known.client, op.Name, op.Addresses)
 	known.err = cmp.Or(known.err, err)
 	var before []map[string]string
-	for _, piece := range slices.DeleteFunc(pieces, func(p state.Record) bool { return p.Name != op.Name }) {
+	for _, piece := range pieces {
 		before = append(before, piece.Fields)
 		if op.Action == entry.CodeDeleteRecord && len(piece.Fields) > 0 {
 			e.Losses = append(e.Losses, visible(fmt.Sprintf("The fields of %s: %s", piece.Range, entry.NewFields(piece.Fields))))
@@ -176,7 +175,7 @@ func (e *Effect) addFields(written entry.Fields, before []map[string]string) {
 			text = "Removed"
 		}
 		for _, was := range old {
-			text += fmt.Sprintf(" (now %q)", was)
+			text += fmt.Sprintf("\nUntil now: %q", was)
 		}
 		e.add("Field "+name, text)
 	}

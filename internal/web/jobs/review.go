@@ -49,6 +49,11 @@ func (d *Desk) review(ctx context.Context, of *draft, request ReviewRequest) (Re
 		}
 		signer = &key
 	}
+	if !of.isSigned() {
+		if err := of.checkForm(ctx); err != nil {
+			return Review{}, err
+		}
+	}
 	r, err := d.describe(ctx, of, signer)
 	if err == nil {
 		of.shown = r.Effects
@@ -69,6 +74,20 @@ func (d *Desk) sign(ctx context.Context, of *draft, request SignRequest) (Review
 	if err != nil {
 		return Review{}, err
 	}
+	// A signature can lift a warning. The signed draft is read first, so that the checks below cover what it shows too.
+	signed := of.copied()
+	if err := signed.sign(key); err != nil {
+		return Review{}, err
+	}
+	after, err := d.describe(ctx, signed, new(key.Public()))
+	if err != nil {
+		return Review{}, err
+	}
+	if !of.isSigned() {
+		if err := of.checkForm(ctx); err != nil {
+			return Review{}, fmt.Errorf("nothing was signed, since %w", err)
+		}
+	}
 	// A review can stay on the screen for hours, and the same bytes may by then destroy more.
 	now, err := d.describe(ctx, of, new(key.Public()))
 	switch {
@@ -79,10 +98,24 @@ func (d *Desk) sign(ctx context.Context, of *draft, request SignRequest) (Review
 	case !reflect.DeepEqual(now.Effects, of.shown):
 		return Review{}, errors.New("nothing was signed, since the registry has changed what this would do: read it again")
 	}
-	if err := of.sign(key); err != nil {
-		return Review{}, err
+	of.changes, of.dispute, of.shown = signed.changes, signed.dispute, after.Effects
+	return after, nil
+}
+
+// copied returns a draft that can be signed while this one stays as it is.
+func (of *draft) copied() *draft {
+	other := &draft{isClaim: of.isClaim, disputed: of.disputed}
+	if of.dispute != nil {
+		other.dispute = new(*of.dispute)
+		other.dispute.Signatures = slices.Clone(of.dispute.Signatures)
 	}
-	return d.review(ctx, of, ReviewRequest{Signer: key.Public().String()})
+	for _, change := range of.changes {
+		copied := *change
+		copied.Change = new(*change.Change)
+		copied.Signatures = slices.Clone(change.Signatures)
+		other.changes = append(other.changes, &copied)
+	}
+	return other
 }
 
 func (of *draft) sign(key *sig.PrivateKey) error {

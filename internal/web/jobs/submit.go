@@ -33,18 +33,30 @@ func (d *Desk) submit(ctx context.Context, of *draft, r SubmitRequest) (Outcome,
 	if of.dispute != nil {
 		return Outcome{}, errors.New("a dispute is not submitted: send its file to the registry's operator")
 	}
+	// Tabs take turns from the last check to the outcome, or each could find that the other has written nothing.
+	endTurn, err := d.client.Pending().TakeTurn(ctx, func() {})
+	if err != nil {
+		return Outcome{}, bridge.Mark(bridge.Failed, fmt.Errorf("nothing was sent, since another tab is sending a change: %w", err))
+	}
+	defer endTurn()
 	if err := sending.MarkSent(d.client, of.changes); err != nil {
 		return Outcome{}, err
 	}
 	// An answer holds for this call only, and must not travel on in a link.
 	changes := bare(of.changes)
-	sending.Allow(changes, r.Answers.give(precheck.KeepAssignments), r.Answers.give(precheck.Replace))
+	sending.Allow(changes, r.Answers.give(precheck.KeepAssignments), false)
 	before := d.size(ctx)
 	results, err := d.send(ctx, of, changes, r.Answers.give(precheck.DropAssignments))
 	worst := err
 	for _, result := range results {
 		if result.Err != nil {
 			worst = sending.Worse(worst, result.Err)
+		}
+	}
+	// What was signed to keep all that exists cannot replace it, whatever its submitter allows.
+	if stop, ok := errors.AsType[*precheck.Stop](worst); ok && slices.Contains(stop.LiftedBy, precheck.Replace) {
+		if stop.LiftedBy = nil; err != nil {
+			err = fmt.Errorf("%w. It was drafted before that was so: have it drafted again", err)
 		}
 	}
 	if q := r.Answers.question(worst); q != nil && len(results) <= 1 {
@@ -83,6 +95,9 @@ func isFailure(err error) bool { return bridge.KindOf(err) != bridge.Failed }
 // send returns a result for each change up to the last that was tried.
 func (d *Desk) send(ctx context.Context, of *draft, changes client.Bundle, drop bool) ([]client.Result, error) {
 	c := d.client
+	if err := precheck.UnlessDecided(ctx, c, changes[0], d.checkUnmoved(ctx, of)); err != nil {
+		return nil, err
+	}
 	switch {
 	case of.isClaim:
 		_, objection := d.checkClaim(ctx, changes)

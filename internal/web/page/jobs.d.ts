@@ -90,6 +90,8 @@ export interface Asked {
   signer: string;
   /** The answers chosen so far. Start with none. */
   answers?: string[];
+  /** What the form showed of the thing that it edits: the fields of a record or a holder, or a contact's "roles". No other value is written over. */
+  shown?: Field[];
 }
 
 export interface EnrolmentRequest extends Asked {

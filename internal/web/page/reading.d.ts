@@ -7,6 +7,8 @@ export interface ReadingCalls {
   about: { request: Nothing; reply: About };
   /** What every screen must show. It asks no node, so call it at the start, after each other call, and when the tab is shown again. */
   warnings: { request: Nothing; reply: Warnings };
+  /** Asks the registry a small question, by which `warnings` learns of a fence or a recovery. */
+  enquire: { request: Nothing; reply: Nothing };
   /** Ends a warning that has `dismiss`. */
   dismiss: { request: DismissRequest; reply: Warnings };
   /** The registry's health. */
@@ -56,6 +58,8 @@ export interface Warning {
 
 export interface Warnings {
   warnings: Warning[];
+  /** The epoch that the latest known recovery opened. What was read in an earlier one may have been undone. */
+  recovered?: number;
 }
 
 export interface DismissRequest {
@@ -75,8 +79,7 @@ export interface Proof {
   cosigned: string;
   /** As of the reply. It is left out if this device's clock is behind. */
   ageSeconds?: number;
-  /** It is old enough that a person should be told. */
-  stale?: boolean;
+  epoch: number;
   witnesses: Cosigners;
   mirrors: Cosigners;
   proven: string[];
@@ -263,6 +266,8 @@ export interface Verified {
   outcome: "valid" | "undone" | "undecided" | "fork";
   title: string;
   says: string;
+  /** The newest that was known when the file was judged. */
+  epoch: number;
   /** Findings, or an answer. Keep its line breaks and indents. */
   text?: string;
   entries?: Entry[];
@@ -293,6 +298,7 @@ export interface Changes {
   entries: Entry[];
   /** How many older entries of level "plain" are left out, to keep the list short. */
   omitted?: number;
+  epoch: number;
   /** True only if the list is proven to lack nothing. */
   complete: boolean;
   summary: string;

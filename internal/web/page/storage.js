@@ -199,8 +199,11 @@ function writeSync(_fd, bytes) {
   return bytes.length;
 }
 
-/** Returns the methods that replace those of wasm_exec.js, which all fail. */
-export async function openFileSystem() {
+/**
+ * Returns the methods that replace those of wasm_exec.js, which all fail.
+ * @param {() => void} lost is told if the browser takes the storage away. Its files may be gone, so the client must start afresh.
+ */
+export async function openFileSystem(lost) {
   const opening = indexedDB.open("cadastre", 1);
   opening.onupgradeneeded = () => opening.result.createObjectStore("files");
   const withCallback =
@@ -209,9 +212,15 @@ export async function openFileSystem() {
       const done = args.pop();
       new Promise((resolve) => resolve(operation(...args))).then(
         (value) => done(null, value),
-        (error) => done({ code: error?.errno ?? (error?.name === "QuotaExceededError" ? "ENOSPC" : "EIO") }),
+        (error) => {
+          if (error?.name === "InvalidStateError") lost(); // not every browser says that it has closed the connection
+          done({ code: error?.errno ?? (error?.name === "QuotaExceededError" ? "ENOSPC" : "EIO") });
+        },
       );
     };
-  const operations = Object.entries(operationsOn(await result(opening)));
+  const database = await result(opening);
+  database.onclose = lost;
+  database.onversionchange = () => (database.close(), lost());
+  const operations = Object.entries(operationsOn(database));
   return { constants, writeSync, ...Object.fromEntries(operations.map(([name, operation]) => [name, withCallback(operation)])) };
 }

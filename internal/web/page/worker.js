@@ -10,7 +10,7 @@ const stop = (why) => scope.postMessage({ stopped: why });
 
 scope.onmessage = async (/** @type {MessageEvent} */ { data: { program, ...site } }) => {
   try {
-    Object.assign(scope.fs, await openFileSystem());
+    Object.assign(scope.fs, await openFileSystem(() => stop("The browser has closed or cleared this page’s storage. Reload the page.")));
   } catch (error) {
     return stop(
       `This browser gives the page no storage, which it needs to notice a registry that goes back (${error}). Allow this site to store data.`,

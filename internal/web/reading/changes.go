@@ -166,6 +166,7 @@ type Changes struct {
 	Holder    Party     `json:"holder"`
 	Entries   []Entry   `json:"entries"`
 	Omitted   int       `json:"omitted,omitempty"`
+	Epoch     uint64    `json:"epoch"`
 	Complete  bool      `json:"complete"`
 	Summary   string    `json:"summary"`
 	Proven    []string  `json:"proven"`
@@ -192,6 +193,7 @@ func (w *watches) changes(ctx context.Context, request ChangesRequest) (Changes,
 		return Changes{}, err
 	}
 	shown := found.show(p, called)
+	shown.Epoch = found.reached.Epoch
 	if err != nil {
 		shown.Warnings = append(shown.Warnings, Warning{Kind: "hold", Title: "No replica answered", Text: "This list is from the mirrors' copies of the log, so it has ids in place of names."})
 	}

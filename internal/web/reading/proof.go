@@ -7,14 +7,11 @@ import (
 	"meridian.example/cadastre/client"
 )
 
-// staleAfter is the age at which a person should be told. Witnesses cosign an idle log again every few seconds.
-const staleAfter = 30 * time.Second
-
 type Proof struct {
 	Checkpoint string    `json:"checkpoint"`
 	Cosigned   time.Time `json:"cosigned"`
 	AgeSeconds *int64    `json:"ageSeconds,omitempty"`
-	Stale      bool      `json:"stale,omitempty"`
+	Epoch      uint64    `json:"epoch"`
 	Witnesses  Cosigners `json:"witnesses"`
 	Mirrors    Cosigners `json:"mirrors"`
 	Proven     []string  `json:"proven"`
@@ -31,7 +28,7 @@ type Cosigners struct {
 func proofOf(c *client.Client, head *client.Head) (Proof, []Warning) {
 	config, now := c.Chain().Epoch(head.Number.Epoch).Config, time.Now()
 	p := Proof{
-		Checkpoint: head.Number.String(), Cosigned: head.Time.UTC(),
+		Checkpoint: head.Number.String(), Cosigned: head.Time.UTC(), Epoch: head.Number.Epoch,
 		Witnesses: Cosigners{append([]string{}, head.Witnesses...), config.Witnesses.Quorum, len(config.Witnesses.Members)},
 		Mirrors:   Cosigners{append([]string{}, head.Mirrors...), config.Mirrors.Quorum, len(config.Mirrors.Members)},
 		Proven:    []string{"A quorum of the witnesses and mirrors signed this checkpoint, and it is no older than any that this browser had seen."},
@@ -42,6 +39,6 @@ func proofOf(c *client.Client, head *client.Head) (Proof, []Warning) {
 			Text: fmt.Sprintf("Its checkpoint is dated %s, which is later than this device's clock. Set the clock.", p.Cosigned.Format(time.RFC3339))}}
 	}
 	age := max(0, head.Age(now)).Round(time.Second)
-	p.AgeSeconds, p.Stale = new(int64(age.Seconds())), age > staleAfter
+	p.AgeSeconds = new(int64(age.Seconds()))
 	return p, []Warning{}
 }

@@ -48,6 +48,7 @@ func (r *Reader) Calls() bridge.Table {
 	return bridge.Table{
 		"about":          bridge.Of(r.about),
 		"warnings":       bridge.Of(r.notes.list),
+		"enquire":        bridge.Of(r.notes.enquire),
 		"dismiss":        bridge.Of(r.notes.dismiss),
 		"status":         bridge.Of(r.status),
 		"lookup":         bridge.Of(r.lookup),

@@ -24,10 +24,12 @@ type VerifyRequest struct {
 }
 
 type Verified struct {
-	Kind      string   `json:"kind"`
-	Outcome   string   `json:"outcome"`
-	Title     string   `json:"title"`
-	Says      string   `json:"says"`
+	Kind    string `json:"kind"`
+	Outcome string `json:"outcome"`
+	Title   string `json:"title"`
+	Says    string `json:"says"`
+	// Epoch is the newest that was known when the file was judged.
+	Epoch     uint64   `json:"epoch"`
 	Text      string   `json:"text,omitempty"`
 	Entries   []Entry  `json:"entries,omitempty"`
 	Proven    []string `json:"proven,omitempty"`
@@ -60,7 +62,9 @@ func (r *Reader) verify(ctx context.Context, request VerifyRequest) (Verified, e
 		return Verified{}, bridge.BadInput(codec.BlameFile(request.File.Name, request.File.Data, err))
 	}
 	v := verification{ctx: ctx, client: r.client, known: known, isOnline: unasked == nil}
-	return v.show(report), ctx.Err()
+	shown := v.show(report)
+	shown.Epoch = r.client.Chain().Current().Number
+	return shown, ctx.Err()
 }
 
 func (r *Reader) check(known certified.History, file bridge.Attachment) (none verifying.Report, _ error) {

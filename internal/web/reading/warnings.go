@@ -13,8 +13,10 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/web/bridge"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
@@ -28,6 +30,8 @@ type Warning struct {
 
 type Warnings struct {
 	Warnings []Warning `json:"warnings"`
+	// Recovered is the epoch that the latest known recovery opened.
+	Recovered uint64 `json:"recovered,omitempty"`
 }
 
 type DismissRequest struct {
@@ -107,10 +111,15 @@ func (b *warningBook) list(context.Context, bridge.Nothing) (Warnings, error) {
 		all = append(all, Warning{Kind: "alarm", Title: "This browser's storage has failed", Text: bridge.Reword(fmt.Sprintf("The page may miss a warning, or a registry that goes back: %v.", err))})
 	}
 	if order := b.fence(); order != nil {
-		all = append(all, Warning{Kind: "fence", Title: "The trustees have stopped the registry's writes", Text: order.Warning(),
+		all = append(all, Warning{Kind: "fence", Title: "The trustees have stopped the registry's writes",
+			Text:     fmt.Sprintf("They have fenced epoch %d, giving the reason %.200q. If that is for an upkeep, nothing will be undone. If it is for a recovery, that may undo what an answer shows.", order.Epoch, order.Reason),
 			Evidence: &bridge.Attachment{Name: fmt.Sprintf("epoch-%d.fence", order.Epoch), Data: order.Marshal()}})
 	}
+	var recovered uint64
 	for _, record := range b.client.Chain().Records(1) {
+		if record.Kind == trust.Recovery {
+			recovered = record.Epoch
+		}
 		text, err := readIfAny(b.path(recoveryPrefix, record.Epoch))
 		if err != nil {
 			return Warnings{}, err
@@ -119,7 +128,13 @@ func (b *warningBook) list(context.Context, bridge.Nothing) (Warnings, error) {
 			all = append(all, Warning{Kind: "recovery", Title: "The registry has been recovered", Text: string(text), Dismiss: fmt.Sprint(record.Epoch)})
 		}
 	}
-	return Warnings{all}, nil
+	return Warnings{all, recovered}, nil
+}
+
+// enquire learns of a fence, or of its end, for a screen that asks the registry nothing else.
+func (b *warningBook) enquire(ctx context.Context, _ bridge.Nothing) (bridge.Nothing, error) {
+	_, err := b.client.Lookup(ctx, state.Query{Kind: state.QueryHolder, Holder: entry.Pool}) // a checkpoint alone tells of no fence
+	return bridge.Nothing{}, err
 }
 
 func (b *warningBook) alarms() ([]Warning, error) {

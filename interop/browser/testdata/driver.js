@@ -29,6 +29,7 @@ globalThis.driver = (() => {
     },
     idle: busy,
     sees: (text) => busy() || (shows(text) ? "" : "it is not shown"),
+    showsMeanwhile: (text) => (shows(text) ? "" : "it is not shown"),
     lacks: (text) => busy() || (shows(text) ? "it is shown" : ""),
     focused: (text) => (tidy(document.activeElement.innerText).startsWith(text) ? "" : `the focus is on ${document.activeElement.tagName}`),
     focus(selector, name) {

@@ -3,6 +3,7 @@
 import { notice, p, row } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
 import { button, form } from "../ui/forms.js";
+import { worthKeeping } from "../ui/kept.js";
 import { go, link } from "../ui/links.js";
 import { task } from "../ui/work.js";
 import { openKey } from "./key.js";
@@ -39,7 +40,12 @@ export async function draft(drafter, answers = []) {
 
 /** Says that a key is needed, unless one is open. */
 export function keyNeeded() {
-  return !openKey() && notice("info", "No key is open", p("To change anything, first ", link("open or make your key", "key"), "."));
+  if (openKey()) return null;
+  const shown = notice("info", "No key is open", p("To change anything, first ", link("open or make your key", "key"), "."));
+  // The reader may come back to this very screen with a key.
+  const check = () => openKey() && (shown.remove(), removeEventListener("hashchange", check));
+  addEventListener("hashchange", check);
+  return shown;
 }
 
 /**
@@ -48,7 +54,7 @@ export function keyNeeded() {
  * @param {Content[]} fields
  */
 export function draftForm(submit, drafter, ...fields) {
-  return form({ submit, doing: "Drafting", act: () => draft(drafter) }, ...fields);
+  return worthKeeping(form({ submit, doing: "Drafting", act: () => draft(drafter) }, ...fields));
 }
 
 /** A place for the results of a list's buttons, and the function that makes such a button. */

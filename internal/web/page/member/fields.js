@@ -12,22 +12,32 @@ import { button, linesField, textField } from "../ui/forms.js";
  * @returns {{node: HTMLElement, changed: () => Field[]}} Only what the person altered is signed, so nothing else is vouched for.
  */
 export function fieldsEditor(present, offered) {
-  /** @type {(() => Field[])[]} */
-  const readers = [];
+  /** @type {{name: string, value: () => string, isAltered: () => boolean}[]} */
+  const named = [];
+  /** @type {(() => Field)[]} */
+  const added = [];
   const boxes = el("div", "stack");
   const absent = offered.filter((name) => !present.some((field) => field.name === name)).map((name) => ({ name, value: "" }));
   for (const { name, value } of [...present, ...absent]) {
     const { node, control } = linesField(name, { value, rows: Math.min(value.split("\n").length, 8) });
     const before = control.value; // as the browser has rewritten its line breaks
-    readers.push(() => (control.value === before ? [] : [{ name, value: control.value }]));
+    const isAltered = () => control.value !== before;
+    named.push({ name, value: () => (isAltered() ? control.value : value), isAltered });
     boxes.append(node);
   }
   const add = () => {
     const name = textField("Field’s name");
     const value = linesField("Value", { rows: 1 });
-    readers.push(() => (name.control.value || value.control.value ? [{ name: name.control.value, value: value.control.value }] : []));
+    added.push(() => ({ name: name.control.value, value: value.control.value }));
     boxes.append(el("div", "columns", name.node, value.node));
     name.control.focus();
+  };
+  // A name that is given again adds a line to what its box has.
+  const changed = () => {
+    const more = added.map((read) => read()).filter(({ value }) => value);
+    const isRepeated = (/** @type {string} */ name) => more.some((field) => field.name.toLowerCase() === name);
+    const boxed = named.filter(({ name, value, isAltered }) => (isRepeated(name) ? value() : isAltered()));
+    return [...boxed.map(({ name, value }) => ({ name, value: value() })), ...more];
   };
   return {
     node: el(
@@ -37,6 +47,6 @@ export function fieldsEditor(present, offered) {
       boxes,
       button("Add another field", add, { className: "small" }),
     ),
-    changed: () => readers.flatMap((read) => read()),
+    changed,
   };
 }

@@ -4,7 +4,8 @@ import { call } from "../bridge.js";
 import { card, folded, list, notice, p, row } from "../ui/blocks.js";
 import { save } from "../ui/files.js";
 import { action, button, copyable } from "../ui/forms.js";
-import { buttonLink } from "../ui/links.js";
+import { forgetForms } from "../ui/kept.js";
+import { buttonLink, redraw } from "../ui/links.js";
 import { failure, later, sentence } from "../ui/work.js";
 import { questionView } from "./drafting.js";
 import { myHolder } from "./holder.js";
@@ -32,6 +33,7 @@ export async function submit(draft, show, answers = []) {
   try {
     const { outcome, says, details, receipts, question } = await call("submit", { draft, answers });
     if (question) return show(questionView(question, (answer) => submit(draft, show, [...answers, answer])));
+    if (receipts.length > 0) forgetForms();
     const [tone, title] = outcomes[outcome] ?? ["warning", "The outcome is unknown"];
     show([
       notice(tone, title, p(sentence(says)), list(details)),
@@ -46,7 +48,7 @@ export async function submit(draft, show, answers = []) {
       ),
     ]);
   } catch (error) {
-    show([failure(error), again("Submit again"), passOn(draft, "Or keep it for later")]);
+    show([failure(error), row(button("Review it again", redraw)), again("Submit again"), passOn(draft, "Or keep it for later")]);
   }
 }
 

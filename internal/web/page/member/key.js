@@ -28,16 +28,27 @@ export function closeKey() {
   chosen = undefined;
 }
 
-/** @param {Secret} secret */
-async function openPasskey(secret) {
-  stored.set(`${(await call("openKey", secret)).key},passkey`);
+/** @param {OpenKey} open */
+function remember({ key, source }) {
+  stored.set(`${key},${source}`);
+  // A browser that is short of room may otherwise drop a member's alarms and unknown outcomes.
+  navigator.storage?.persist?.().catch(() => {});
 }
 
-/** @param {File} file */
-async function openFile(file) {
+/** @param {Secret} secret */
+async function openPasskey(secret) {
+  remember({ key: (await call("openKey", secret)).key, source: "passkey" });
+}
+
+/**
+ * @param {File} file
+ * @param {AbortSignal} replaced
+ */
+async function openFile(file, replaced) {
   const opened = await call("openKey", { file: await contentOf(file) });
+  replaced.throwIfAborted();
   chosen = { key: opened.key, file };
-  stored.set(`${opened.key},${opened.protected ? "protected file" : "file"}`);
+  remember({ key: opened.key, source: opened.protected ? "protected file" : "file" });
 }
 
 /**
@@ -115,7 +126,7 @@ export function keyChooser(opened) {
     card(
       "A key file",
       hint("The command line uses the same files. The file does not leave this device."),
-      dropZone({ label: "Choose a key file", doing: "Reading the key", act: (file) => openFile(file).then(opened) }),
+      dropZone({ label: "Choose a key file", doing: "Reading the key", act: (file, replaced) => openFile(file, replaced).then(opened) }),
       // Opening it from the disk shows that it was saved, before anything depends on it.
       folded("Make a new key file", keyFileForm("Make the key file", "Keep a copy somewhere safe. Then choose it above, to open it.")),
     ),

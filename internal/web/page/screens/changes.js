@@ -8,6 +8,7 @@ import { el, fill, moveTo } from "../ui/dom.js";
 import { action, button } from "../ui/forms.js";
 import { buttonLink } from "../ui/links.js";
 import { later } from "../ui/work.js";
+import { ageing } from "../views/ageing.js";
 import { entriesView } from "../views/entries.js";
 import { moment } from "../views/time.js";
 import { ownWarnings } from "../views/warnings.js";
@@ -41,18 +42,20 @@ async function start(request, signal) {
 }
 
 /** @param {Changes} changes */
-async function changesView({ holder, entries, omitted, complete, summary, proven, notProven, confirm, warnings }) {
+async function changesView({ holder, entries, omitted, epoch, complete, summary, proven, notProven, confirm, warnings }) {
   const confirming = confirm && confirmation(confirm, entries.length > 0);
   const { mark, form } = disputing(holder.query, entries, (any) => confirming && (confirming.hidden = any));
   const basis = facts([
     ["Proven", list(proven)],
     ["Not proven", list(notProven)],
   ]);
+  const title = complete ? "This list is proven complete" : "This list is not proven complete";
   return [
     await ownWarnings(warnings),
-    complete
-      ? notice("good", "This list is proven complete", p(summary), folded("What was proven", basis))
-      : notice("warning", "This list is not proven complete", p(summary), basis),
+    ageing({ tone: complete ? "good" : "warning", title, old: `${title}, and may be out of date`, ageSeconds: 0, epoch }, (age) => [
+      p(summary, " The log was read ", age, " ago."),
+      complete ? folded("What was proven", basis) : basis,
+    ]),
     entries.length > 0 && card("", entriesView(entries, mark), !!omitted && hint(`${omitted} older everyday changes are not shown.`)),
     form,
     confirming,

@@ -22,6 +22,7 @@ export const contact = (parameter, left) => {
   const draw = async () => {
     const { party, contacts } = (await lookUpMine(left)).holder;
     const present = contacts?.find(({ key }) => key === edited);
+    if (edited && !present) throw { kind: "input", message: "This contact has been removed." };
     const whole = contactForm(party.query, edited, present);
     const title = ["A contact of ", quoted(party.name)];
     if (!present || present.range) return card(title, whole);
@@ -77,6 +78,7 @@ function contactForm(holder, value, present) {
     call("draftContact", {
       ...asked,
       holder,
+      shown: present && [{ name: "roles", value: present.roles }],
       key: key.control.value,
       roles: boxes.filter(({ control }) => control.checked).map(({ control }) => control.value),
       range: range.control.value,

@@ -115,6 +115,7 @@ function contactsCard({ party, signing, contacts = [] }) {
 /** @param {Holder} holder */
 function detailsCard({ party, fields }) {
   const editor = fieldsEditor(fields, ["descr", "abuse-mailbox"]);
+  const shown = [...fields, { name: "handle", value: party.handle }];
   return card(
     "Public details",
     fieldsView(fields),
@@ -122,7 +123,7 @@ function detailsCard({ party, fields }) {
       "Edit these details",
       draftForm(
         "Review the details",
-        (asked) => call("draftHolderFields", { ...asked, holder: party.query, fields: editor.changed() }),
+        (asked) => call("draftHolderFields", { ...asked, holder: party.query, shown, fields: editor.changed() }),
         editor.node,
       ),
     ),

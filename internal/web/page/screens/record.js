@@ -51,7 +51,7 @@ async function edit(query, title, signal) {
     capital(title),
     draftForm(
       "Review the record",
-      (asked) => call("draftRecord", { ...asked, action: "edit", range, holding, at, fields: editor.changed() }),
+      (asked) => call("draftRecord", { ...asked, action: "edit", range, holding, at, shown: fields, fields: editor.changed() }),
       editor.node,
     ),
   );

@@ -6,9 +6,13 @@ import { contentOf, dropZone } from "../ui/files.js";
 import { form, textField } from "../ui/forms.js";
 import { go } from "../ui/links.js";
 
-/** @param {import("../jobs.js").OpenRequest} request */
-async function open(request) {
-  go("review", { id: (await call("openDraft", request)).draft ?? "" });
+/**
+ * @param {import("../jobs.js").OpenRequest} request
+ * @param {AbortSignal} [replaced]
+ */
+async function open(request, replaced) {
+  const { draft = "" } = await call("openDraft", request);
+  if (!replaced?.aborted) go("review", { id: draft });
 }
 
 /** @type {import("../ui/links.js").Screen} */
@@ -23,7 +27,7 @@ export const sign = () => {
       "Sign a draft",
       "Open a sale, an enrolment or a claim that was sent to you. You see what it does before you sign. The registrar approves here too.",
     ),
-    dropZone({ label: "Choose a draft", doing, act: async (file) => open({ file: await contentOf(file) }) }),
+    dropZone({ label: "Choose a draft", doing, act: async (file, replaced) => open({ file: await contentOf(file) }, replaced) }),
     card("", form({ submit: "Open the link", doing, act: () => open({ link: link.control.value }) }, link.node)),
   ];
 };

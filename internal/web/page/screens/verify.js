@@ -1,10 +1,11 @@
 // Checks a file that somebody was given.
 
 import { call } from "../bridge.js";
-import { card, facts, folded, heading, hint, list, notice, p, quoted } from "../ui/blocks.js";
+import { card, facts, folded, heading, hint, list, p, quoted } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
 import { contentOf, dropZone } from "../ui/files.js";
 import { fileField } from "../ui/forms.js";
+import { ageing } from "../views/ageing.js";
 import { entriesView } from "../views/entries.js";
 
 /** @type {Record<import("../reading.js").Verified["outcome"], import("../ui/blocks.js").Tone>} */
@@ -31,26 +32,35 @@ function report(text) {
 /** @type {import("../ui/links.js").Screen} */
 export const verify = () => {
   const certificates = fileField("Certificates", { multiple: true, help: "Choose these first, and then the receipt or the saved answer." });
-  /** @param {File} file */
-  const act = async (file) => {
+  /** @type {(file: File, signal: AbortSignal) => Promise<import("../ui/dom.js").Content>} */
+  const act = async (file, signal) => {
     const {
       outcome,
       title,
       says,
+      epoch,
       text = "",
       entries = [],
       proven = [],
       notProven = [],
-    } = await call("verify", {
-      file: await attachment(file),
-      certificates: await Promise.all(Array.from(certificates.control.files ?? [], attachment)),
-    });
+    } = await call(
+      "verify",
+      {
+        file: await attachment(file),
+        certificates: await Promise.all(Array.from(certificates.control.files ?? [], attachment)),
+      },
+      { signal },
+    );
     const basis = facts([
       ["Proven", list(proven)],
       ["Not proven", list(notProven)],
     ]);
     return [
-      notice(tones[outcome], title, p(says), hint(quoted(file.name)), basis),
+      ageing({ tone: tones[outcome], title, old: title, ageSeconds: 0, epoch }, (age) => [
+        p(says),
+        hint(quoted(file.name), ", checked ", age, " ago"),
+        basis,
+      ]),
       (text.trim() !== "" || entries.length > 0) && card("What it shows", text.trim() && report(text), entriesView(entries)),
     ];
   };

@@ -3,8 +3,9 @@
 import { call } from "../bridge.js";
 import { list, notice, p } from "../ui/blocks.js";
 import { fill, part } from "../ui/dom.js";
-import { link } from "../ui/links.js";
+import { here, link } from "../ui/links.js";
 import { failure, work } from "../ui/work.js";
+import { noteRecovery } from "../views/ageing.js";
 import { warningView } from "../views/warnings.js";
 
 /** @import { Unsettled } from "../jobs.js" */
@@ -26,6 +27,7 @@ let turn = Promise.resolve();
 async function refresh() {
   // Each is asked by itself, so that neither's failure hides the other.
   const [warned, unsettled] = await Promise.allSettled([call("warnings", {}), call("unsettled", {})]);
+  if (warned.status === "fulfilled") noteRecovery(warned.value.recovered ?? 0);
   const state = JSON.stringify([warned, unsettled]);
   if (state === shown) return;
   shown = state;
@@ -38,9 +40,24 @@ async function refresh() {
   );
 }
 
+const askEvery = 30_000;
+
 export function watchForBanners() {
   const again = () => void (turn = turn.then(refresh));
   work.addEventListener("done", again);
-  document.addEventListener("visibilitychange", again); // another tab may have learnt something
-  again();
+  // A failure is for a screen to tell of, when it needs the registry.
+  let isAsking = false;
+  const ask = async () => {
+    again(); // another tab may have learnt something
+    if (document.hidden || isAsking) return;
+    isAsking = true;
+    await call("enquire", {}).catch(() => {});
+    isAsking = false;
+    again();
+  };
+  document.addEventListener("visibilitychange", ask);
+  setInterval(ask, askEvery);
+  // A first lookup asks by itself, and must not share a slow link.
+  if (here().screen === "lookup" && here().parameters.has("q")) again();
+  else void ask();
 }

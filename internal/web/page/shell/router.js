@@ -4,6 +4,7 @@ import { lookup } from "../screens/lookup.js";
 import { heading } from "../ui/blocks.js";
 import { el, fill, moveTo, part } from "../ui/dom.js";
 import { icon } from "../ui/icons.js";
+import { changeScreen } from "../ui/kept.js";
 import { here, link } from "../ui/links.js";
 import { failure } from "../ui/work.js";
 
@@ -40,11 +41,8 @@ function drawMenu(current) {
   fill(part("navigation"), items);
 }
 
-let leaving = new AbortController();
-
 async function draw() {
-  leaving.abort();
-  const { signal } = (leaving = new AbortController());
+  const { signal, kept } = changeScreen();
   const { screen, parameters } = here();
   const isLookup = screen === "" || screen === "lookup";
   try {
@@ -55,10 +53,7 @@ async function draw() {
     }
     const [drawScreen, under] = isLookup ? [lookup, "lookup"] : (screens?.get(screen) ?? [missing, ""]);
     drawMenu(under);
-    fill(
-      part("screen"),
-      drawScreen((name) => parameters.get(name) ?? "", signal),
-    );
+    fill(part("screen"), kept ?? drawScreen((name) => parameters.get(name) ?? "", signal));
   } catch (error) {
     // As when the browser denies this page its storage.
     fill(part("screen"), heading("This screen cannot be shown"), failure(error));

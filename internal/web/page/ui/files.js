@@ -39,15 +39,20 @@ export function save(name, base64) {
 
 /**
  * A place to drop a file on, or to choose one, and below it the result.
- * @param {{label: string, doing: string, act: (file: File) => Promise<Content | void>}} options
+ * @param {{label: string, doing: string, act: (file: File, replaced: AbortSignal) => Promise<Content | void>}} options
  */
 export function dropZone({ label, doing, act }) {
-  const { place, start } = task(doing);
-  const input = el("input", { type: "file", id: newID() });
+  const { place, restart } = task(doing);
+  // An input for one file ignores a drop of two, and the last result would stay as if it were theirs.
+  const input = el("input", { type: "file", multiple: true, id: newID() });
   input.onchange = () => {
-    const file = input.files?.[0];
+    const [file, another] = input.files ?? [];
     input.value = ""; // so that the same file can be chosen again
-    if (file) void start(() => act(file));
+    if (!file) return;
+    void restart((replaced) => {
+      if (another) throw { kind: "input", message: "Those are several files. Give one at a time." };
+      return act(file, replaced);
+    });
   };
   // The input covers the zone unseen, so the browser itself takes a drop.
   const zone = el("div", "drop", icon("file"), el("label", { htmlFor: input.id }, label), el("span", "hint", "or drop it here"), input);

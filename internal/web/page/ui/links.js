@@ -40,12 +40,22 @@ export function go(screen, parameters) {
 }
 
 /**
+ * A browser does nothing for a link to where it is, but the reader has asked again.
+ * @this {GlobalEventHandlers}
+ * @param {MouseEvent} event
+ */
+function onclick(event) {
+  const isHere = this instanceof HTMLAnchorElement && this.hash === location.hash;
+  if (isHere && !event.ctrlKey && !event.metaKey && !event.shiftKey) (event.preventDefault(), redraw());
+}
+
+/**
  * @param {Content} content
  * @param {string} screen
  * @param {Record<string, string>} [parameters]
  */
 export function link(content, screen, parameters) {
-  return el("a", { href: address(screen, parameters) }, content);
+  return el("a", { href: address(screen, parameters), onclick }, content);
 }
 
 /**
@@ -56,5 +66,5 @@ export function link(content, screen, parameters) {
  * @param {string} [what] tells the links of one list apart, for screen readers
  */
 export function buttonLink(label, screen, parameters, what) {
-  return el("a", { href: address(screen, parameters), className: "button", ariaLabel: what ? `${label} ${what}` : null }, label);
+  return el("a", { href: address(screen, parameters), onclick, className: "button", ariaLabel: what ? `${label} ${what}` : null }, label);
 }

@@ -75,26 +75,33 @@ export function later(doing, draw) {
 /**
  * A place for the progress and the result of a control's work, and the function that starts that work.
  * A start is ignored while the last one runs. The control is not disabled meanwhile, since that would lose the keyboard's place.
+ * To restart is to ask something else, so the last one is told to stop, and its result is never shown.
  * @param {string} doing
  */
 export function task(doing) {
   const place = el("div", "stack result");
-  /** @param {() => Promise<Content | void> | Content | void} act */
-  const start = async (act) => {
-    if (place.ariaBusy) return;
+  let latest = new AbortController();
+  /** @param {(replaced: AbortSignal) => Promise<Content | void> | Content | void} act */
+  const restart = async (act) => {
+    latest.abort();
+    const { signal } = (latest = new AbortController());
     place.ariaBusy = "true";
     fill(place, spinner(doing));
     announce(doing);
     try {
-      const result = (await act()) ?? null;
+      const result = (await act(signal)) ?? null;
+      if (signal.aborted) return;
       fill(place, result);
       if (result && place.isConnected) moveTo(place);
     } catch (error) {
+      if (signal.aborted) return;
       fill(place, failure(error));
       place.scrollIntoView({ block: "nearest" });
     }
     place.ariaBusy = null;
     work.dispatchEvent(new Event("done"));
   };
-  return { place, start };
+  /** @type {typeof restart} */
+  const start = async (act) => void (place.ariaBusy || (await restart(act)));
+  return { place, start, restart };
 }

@@ -1,8 +1,9 @@
 // Says on what an answer rests: what was proven, by how many, and how old it is.
 
-import { facts, folded, list, notice, p } from "../ui/blocks.js";
+import { facts, folded, list, p } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
-import { duration, moment } from "./time.js";
+import { ageing } from "./ageing.js";
+import { moment } from "./time.js";
 
 /** @import { Content } from "../ui/dom.js" */
 /** @import { Cosigners, Proof } from "../reading.js" */
@@ -16,17 +17,12 @@ function named({ signed, quorum, total }) {
  * @param {Proof} proof
  * @param {Content} [more] goes with the details
  */
-export function proofView({ checkpoint, cosigned, ageSeconds, stale, witnesses, mirrors, proven, notProven }, more) {
-  const doubtful = stale || ageSeconds === undefined;
-  return notice(
-    doubtful ? "warning" : "good",
-    doubtful ? "Proven, but it may be out of date" : "Proven in your browser",
+export function proofView({ checkpoint, cosigned, ageSeconds, epoch, witnesses, mirrors, proven, notProven }, more) {
+  return ageing({ tone: "good", title: "Proven in your browser", old: "Proven, but it may be out of date", ageSeconds, epoch }, (age) => [
     p(
       `Cosigned by ${witnesses.signed.length} of ${witnesses.total} witnesses`,
       mirrors.total > 0 && ` and ${mirrors.signed.length} of ${mirrors.total} mirrors`,
-      ageSeconds === undefined
-        ? ". Its age is unknown, since this device’s clock is behind."
-        : `, ${duration(ageSeconds)} before it was read.`,
+      ageSeconds === undefined ? ". Its age is unknown, since this device’s clock is behind." : [", ", age, " ago."],
     ),
     folded(
       "What was proven",
@@ -40,5 +36,5 @@ export function proofView({ checkpoint, cosigned, ageSeconds, stale, witnesses, 
       ]),
       more && el("div", "", more),
     ),
-  );
+  ]);
 }
