@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,7 @@ import (
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/sitting"
 	"meridian.example/cadastre/internal/node/mailbox"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -31,6 +33,8 @@ import (
 const (
 	// openingWaits is how long an epoch may take to open once its record is at the witnesses.
 	openingWaits = 10 * time.Minute
+	// usualOpening passes before a rival is looked for, since that waits for every cosigner.
+	usualOpening = 3 * time.Second
 	// resumesWithin tells a run that was killed from one that comes for the next incident, if the epoch has opened meanwhile.
 	resumesWithin = time.Hour
 )
@@ -110,7 +114,7 @@ func (f *attendFlags) attend(cmd *cobra.Command, s *session, later *trust.Chain)
 		return nil, err
 	}
 	defer func() { _ = lock.Close() }()
-	updateTrustFile(cmd, s.console, a.Chain)
+	defer s.followOpening(ctx, cmd, a.Client, a.Chain)()
 	if s.notes, err = s.desk.Notes(); err != nil {
 		s.warn("what you were shown before is forgotten, since %v", err)
 	}
@@ -170,6 +174,38 @@ func (f *attendFlags) whoAmI(e *trust.Epoch, key *sig.PrivateKey) (trust.Trustee
 	return trust.Trustee{}, fmt.Errorf("%s is none of the trustees of epoch %d, who are %s", who, e.Number, strings.Join(names, ", "))
 }
 
+// followOpening brings the trust file up to the chain's newest epoch, once that is seen to be open. A file that had the
+// wrong one of two records could never follow the other. The function that it returns ends the following.
+func (s *session) followOpening(ctx context.Context, cmd *cobra.Command, client *cosign.Client, chain *trust.Chain) (stop func()) {
+	if chain.Current().Number == 1 || attendance.IsOpen(ctx, client, chain) {
+		updateTrustFile(cmd, s.console, chain)
+		return func() {}
+	}
+	s.isUnopened.Store(true)
+	ctx, cancel := context.WithCancel(ctx)
+	var following sync.WaitGroup
+	following.Go(func() {
+		if attendance.AwaitOpening(ctx, client, chain, s.rivalWarner(ctx, client, chain)) {
+			updateTrustFile(cmd, s.console, chain)
+			s.isUnopened.Store(false)
+		}
+	})
+	return func() { cancel(); following.Wait() }
+}
+
+// rivalWarner returns a function that looks for a rival of the chain's newest record, until it has told of one.
+func (s *session) rivalWarner(ctx context.Context, client *cosign.Client, chain *trust.Chain) func() {
+	isTold, began := false, time.Now()
+	return func() {
+		if !isTold && time.Since(began) > usualOpening && attendance.HasRival(ctx, client, chain) {
+			isTold = true
+			s.warn("some cosigners hold ANOTHER RECORD for epoch %d than this one, %.16s, and you see proposals only for this one. "+
+				"Ask the commander, by voice, which record the next recovery follows. If it is the other, put the commander's trust file in place of yours, and restart this command",
+				chain.Current().Number, chain.Current().Digest)
+		}
+	}
+}
+
 // updateTrustFile adds the epochs that the file lacks. A failure costs nothing now, since they are learnt again.
 func updateTrustFile(cmd *cobra.Command, w io.Writer, chain *trust.Chain) {
 	path, _ := cmd.Flags().GetString("trust")
@@ -218,15 +254,15 @@ func (s *session) finish(cmd *cobra.Command, next *trust.Chain) error {
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), openingWaits)
 	defer cancel()
-	isOpen := attendance.AwaitOpening(ctx, s.client, next)
+	isOpen := attendance.AwaitOpening(ctx, s.client, next, s.rivalWarner(ctx, s.client, next))
 	if cmd.Context().Err() != nil {
 		return errInterrupted
 	}
-	updateTrustFile(cmd, s.console, next)
 	s.notes.Finished = true
 	if s.saveNotes(); !isOpen {
 		return command.Unfinished(fmt.Sprintf("the record has its quorum, but epoch %d has not opened: ask the commander, and attend again if another recovery is needed", record.Epoch))
 	}
+	updateTrustFile(cmd, s.console, next)
 	result := map[string]any{"epoch": record.Epoch, "kind": record.Kind, "signers": signers, "signed": isMine}
 	return output.Print(cmd, result, func(w io.Writer) {
 		fmt.Fprintf(w, "Epoch %d is open. Its %s record was signed by %s. Your part is done.\n", record.Epoch, record.Kind, strings.Join(signers, ", "))

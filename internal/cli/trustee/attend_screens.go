@@ -237,6 +237,9 @@ func (s *session) lastIncident() string {
 	if e.Number == 1 || s.beganFenced {
 		return ""
 	}
+	if s.isUnopened.Load() {
+		return fmt.Sprintf("\nThe last %s has its record, but no quorum of witnesses shows that epoch %d has opened, so writes may be stopped.", e.Record.Kind, e.Number)
+	}
 	return fmt.Sprintf("\nThe last %s is OVER: %s signed its record, with the reason %.200q. If you were called for that one, stop this with Ctrl-C.",
 		e.Record.Kind, strings.Join(signersOf(s.chain, e.Record), ", "), ceremony.ReasonOf(e.Record.Fence))
 }

@@ -44,9 +44,11 @@ type session struct {
 	beganFenced bool
 	// isResumed says that the epoch had its successor already, and that the session only ends an earlier run's part.
 	isResumed bool
-	client    *cosign.Client
-	checker   *checker
-	me        trust.Trustee
+	// isUnopened says that the witnesses have yet to show that the newest record has opened its epoch.
+	isUnopened atomic.Bool
+	client     *cosign.Client
+	checker    *checker
+	me         trust.Trustee
 	// key is nil if it is offline.
 	key     *sig.PrivateKey
 	signing signingFlags

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/node/mailbox"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -317,4 +318,37 @@ func TestTrusteesWhoLeftOneIncidentEarlyAreAskedInTheNext(t *testing.T) {
 	words = next.words()
 	early.asks(fenceQuestion, words)
 	signer.attend().asks(fenceQuestion, words)
+}
+
+func TestARecordThatHasNotOpenedStaysOutOfTheTrustFileAndItsRivalIsNamed(t *testing.T) {
+	s := newScene(t)
+	var chains []*trust.Chain
+	for range 2 {
+		commander := s.operator()
+		for _, paper := range []string{"audit/fence", "audit/record"} {
+			commander.run(3, recoverArgs()...)
+			for i := range 3 { // Each party is a machine with a ledger of its own.
+				s.trustee(i).run(0, "trustee", "sign", commander.path(paper), "--trust", "trust", "--key", "mine.key", "--yes")
+			}
+		}
+		record := site.Must(trust.ParseRecord(site.Must(os.ReadFile(commander.path("audit/record")))))
+		chains = append(chains, site.Must(s.Founding.Extend(record)))
+	}
+	client, cosigners := cosign.NewClient(nil), s.Founding.Current().Config.Cosigners()
+	defer client.Close()
+	teach := func(side int) {
+		for i := side; i < len(cosigners); i += 2 {
+			s.Check(client.OpenEpoch(s.Context(), cosigners[i], chains[side]))
+		}
+	}
+	teach(0)
+	trustee := s.trustee(0)
+	attending := trustee.attend()
+	attending.await("no quorum of witnesses shows that epoch 2 has opened")
+	teach(1)
+	attending.await("ANOTHER RECORD for epoch 2")
+	s.Expect(attending.text(), "!is OVER", "!Brought trust")
+	if trustee.chain().Current().Number != 1 {
+		t.Error("the trust file has a record that may never open")
+	}
 }

@@ -3,6 +3,7 @@ package incidents
 import (
 	"errors"
 	"flag"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -80,4 +81,29 @@ func withoutDigits(r rune) rune {
 		return -1
 	}
 	return r
+}
+
+func TestARecoveryFencesOnlyOnceItsDiskHasRoomToFinish(t *testing.T) {
+	disk := t.TempDir()
+	testenv.MountSmallDisk(t, disk, "64m")
+	s := breakIn(t)
+	// The seed carries the log's last chunk, which no saved progress shows.
+	random, junk := rand.NewChaCha8([32]byte{}), make([][]byte, 100)
+	for i := range junk {
+		junk[i] = make([]byte, 40_000)
+		must(random.Read(junk[i]))
+	}
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) { s.Check(in.Raw(junk...)) })
+	s.AuditDir = filepath.Join(disk, "audit")
+	ballast := filepath.Join(disk, "ballast")
+	for free := 2 << 20; ; free += 2 << 20 {
+		s.Check(os.WriteFile(ballast, make([]byte, 64<<20-free-(1<<18)), 0o600))
+		out, status := s.Text(s.RecoverArgs("--source", s.Disk)...)
+		if status == 0 && free > 2<<20 {
+			return
+		}
+		if status != 1 || !strings.Contains(out, "nothing was fenced") || strings.Contains(out, "writes stop now") {
+			t.Fatalf("with %d MiB free, status %d: %s", free>>20, status, out)
+		}
+	}
 }

@@ -1,13 +1,15 @@
 package attendance
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/base/retry"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
@@ -67,24 +69,59 @@ func mayHaveEnded(ctx context.Context, client *cosign.Client, chain *trust.Chain
 }
 
 // AwaitOpening reports whether a quorum of witnesses comes to hold a checkpoint of the chain's newest epoch, before ctx ends.
-// The mirrors show none until the replicas serve, which is no trustee's affair.
-func AwaitOpening(ctx context.Context, client *cosign.Client, chain *trust.Chain) bool {
-	e := chain.Current()
-	for again := true; again; again = sleep.For(ctx, quickLook) {
-		asking, cancel := context.WithTimeout(ctx, slowLook)
-		poll, holders := cosigners.Statuses(asking, client, chain, e.Config.Witnesses.Members), map[string]bool{}
-		isOpen := func() bool {
-			for name, status := range poll.Replies {
-				if last, err := status.Last(e); err == nil && last != e.Record.Head || status.Epoch > e.Number {
-					holders[name] = true
-				}
-			}
-			return cosigners.Quorum(e, holders)
-		}
-		poll.Wait(isOpen, 0)
-		if cancel(); isOpen() {
-			return true
+// The mirrors show none until the replicas serve, which is no trustee's affair. meanwhile is called after each look that finds no such quorum.
+func AwaitOpening(ctx context.Context, client *cosign.Client, chain *trust.Chain, meanwhile func()) bool {
+	for pauses := retry.Doubling(quickLook/2, slowLook/3); !IsOpen(ctx, client, chain); {
+		if meanwhile(); !pauses.Wait(ctx) {
+			return false
 		}
 	}
-	return false
+	return true
+}
+
+// IsOpen is one look of AwaitOpening. A record that has its signatures may never open, if it has a rival.
+func IsOpen(ctx context.Context, client *cosign.Client, chain *trust.Chain) bool {
+	ctx, cancel := context.WithTimeout(ctx, slowLook)
+	defer cancel()
+	e := chain.Current()
+	poll := cosigners.Ask(ctx, e.Config.Witnesses.Members, func(ctx context.Context, w trust.Cosigner) (struct{}, error) {
+		status, err := client.Status(ctx, w, chain)
+		if err == nil && status.Epoch > e.Number {
+			return struct{}{}, recordAt(ctx, client, w, chain)
+		}
+		if last, notOurs := status.Last(e); err == nil && (notOurs != nil || last == e.Record.Head) {
+			err = errors.New("it has cosigned nothing in that epoch")
+		}
+		return struct{}{}, err
+	})
+	poll.Wait(func() bool { return cosigners.Quorum(e, poll.Replies) }, 0)
+	return cosigners.Quorum(e, poll.Replies)
+}
+
+// HasRival reports whether some cosigner shows another record that the trustees have signed for the chain's newest epoch.
+func HasRival(ctx context.Context, client *cosign.Client, chain *trust.Chain) bool {
+	ctx, cancel := context.WithTimeout(ctx, slowLook)
+	defer cancel()
+	ask := func(ctx context.Context, c trust.Cosigner) (bool, error) {
+		return errors.Is(recordAt(ctx, client, c, chain), trust.ErrOtherRecord), nil
+	}
+	poll := cosigners.Ask(ctx, chain.Current().Config.Cosigners(), ask)
+	isShown := func() bool { return slices.Contains(slices.Collect(maps.Values(poll.Replies)), true) }
+	poll.Wait(isShown, 0)
+	return isShown()
+}
+
+// recordAt returns nil if a cosigner holds the chain's newest record, and trust.ErrOtherRecord if it proves that it holds another.
+func recordAt(ctx context.Context, client *cosign.Client, c trust.Cosigner, chain *trust.Chain) error {
+	e := chain.Current()
+	before := chain.UpTo(e.Number - 1)
+	bundle, err := client.Statements(ctx, c, before)
+	theirs, _ := before.Salvage(bundle.Records...) // what no trustees signed counts for nothing
+	switch held := theirs.Epoch(e.Number); {
+	case held == nil:
+		return cmp.Or(err, errors.New("it lacks that epoch's record"))
+	case held.Digest != e.Digest:
+		return trust.ErrOtherRecord
+	}
+	return nil
 }

@@ -44,10 +44,10 @@ type PostedCall struct {
 	Sent time.Time
 }
 
-// A PostedReply is a Reply with the time at which it was sent.
+// A PostedReply is a Reply with the times of its mailbox.Letter.
 type PostedReply struct {
 	*Reply
-	Sent time.Time
+	Sent, Arrived time.Time
 }
 
 // New returns a board with no letters.
@@ -68,7 +68,7 @@ func (b *Board) Next(letters []mailbox.Letter) *Board {
 			next.parsed[l.From] = b.parsed[l.From]
 			next.AddCall(l.From, l.Sent, l.Body)
 		} else {
-			next.AddReply(l.From, l.Sent, l.Body)
+			next.addReply(l)
 		}
 	}
 	return next
@@ -96,17 +96,21 @@ func (b *Board) AddCall(from sig.PublicKey, sent time.Time, body []byte) {
 
 // AddReply takes a trustee's letter.
 func (b *Board) AddReply(from sig.PublicKey, sent time.Time, body []byte) {
+	b.addReply(mailbox.Letter{From: from, Sent: sent, Body: body})
+}
+
+func (b *Board) addReply(l mailbox.Letter) {
 	trustees := b.Chain.Current().Config.Trustees
-	i := slices.IndexFunc(trustees, func(t trust.Trustee) bool { return t.Key == from })
+	i := slices.IndexFunc(trustees, func(t trust.Trustee) bool { return t.Key == l.From })
 	if i < 0 {
 		return
 	}
-	reply, err := ParseReply(body)
+	reply, err := ParseReply(l.Body)
 	if err != nil {
 		b.Problems = append(b.Problems, fmt.Sprintf("the letter of the trustee %s is passed over: %.500q", trustees[i].Name, err.Error()))
 		return
 	}
-	b.Replies[from] = PostedReply{reply, sent}
+	b.Replies[l.From] = PostedReply{reply, l.Sent, l.Arrived}
 }
 
 // Signed returns a copy of a fence or a record, with the good signatures that the replies have for it and for its order.

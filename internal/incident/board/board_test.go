@@ -292,3 +292,22 @@ func FuzzReply(f *testing.F) {
 		}
 	})
 }
+
+func TestNoWrongClockKeepsATrusteeFromBeingReady(t *testing.T) {
+	chain, p, _ := scene(t)
+	p.Ruling.Stolen[0].Since = new(time.Now().AddDate(1, 0, 0)) // as it seems to a trustee whose clock is slow
+	call := mailbox.Letter{Role: mailbox.Commander, From: commander, Body: (&board.Call{Proposal: p, Fence: p.Fence()}).Marshal(drafter)}
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		reply := mailbox.Letter{Role: mailbox.Trustee, From: chain.Current().Config.Trustees[0].Key, Sent: now.Add(skew), Arrived: now, Body: ready(chain, p, now).Marshal()}
+		b := board.Read(chain, []mailbox.Letter{call, reply})
+		if len(b.Calls) != 1 {
+			t.Fatal(b.Problems)
+		}
+		if got := b.Status(b.Calls[0].Call, now).Trustees[0]; !got.Ready {
+			t.Errorf("with a clock that is off by %v: %+v", skew, got)
+		}
+		if got := b.Status(b.Calls[0].Call, now.Add(time.Hour)).Trustees[0]; got.State != board.Stale {
+			t.Errorf("an hour after its last letter, with a clock that is off by %v: %+v", skew, got)
+		}
+	}
+}

@@ -96,7 +96,7 @@ func ParseProposal(file []byte) (*Proposal, error) {
 		return nil, fmt.Errorf("bad proposal: it is of the kind %.40q", p.Kind)
 	}
 	draft, _ := json.Marshal(p.Ruling) // it has just been written
-	if _, err := ruling.ParseDraft(draft); err != nil {
+	if _, err := ruling.ParseAccepted(draft); err != nil {
 		return nil, fmt.Errorf("bad proposal: %w", err)
 	}
 	forUpkeep := Proposal{Kind: p.Kind, Registry: p.Registry, Epoch: p.Epoch, Record: p.Record, Reason: p.Reason, Drafter: p.Drafter, Config: p.Config, DropBases: p.DropBases, RecordVersion: p.RecordVersion}

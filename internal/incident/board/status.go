@@ -11,7 +11,7 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// A reply counts for FreshFor, which allows for clocks that differ by some minutes.
+// A reply counts for FreshFor from when its reader saw it arrive. At a first look only the sender's clock dates it.
 const (
 	RepostEvery = 30 * time.Second
 	FreshFor    = 5 * time.Minute
@@ -218,8 +218,10 @@ func (r PostedReply) standing(proposal, record trust.Hash, lags bool, now time.T
 	switch {
 	case isVerdict && r.Proposal == proposal && (r.Record.IsZero() || r.Record == record):
 		return r.State, fmt.Sprintf("%.300q", r.Why)
-	case now.Sub(r.Sent).Abs() > FreshFor:
-		return Stale, "last heard at " + r.Sent.UTC().Format(time.RFC3339)
+	case !r.Arrived.IsZero() && now.Sub(r.Arrived) > FreshFor:
+		return Stale, "last heard at " + r.Arrived.UTC().Format(time.RFC3339)
+	case r.Arrived.IsZero() && now.Sub(r.Sent).Abs() > FreshFor:
+		return Stale, fmt.Sprintf("last heard at %s, unless its clock or this machine's is wrong", r.Sent.UTC().Format(time.RFC3339))
 	case r.Proposal != proposal && !r.Proposal.IsZero():
 		return Waiting, "on another proposal"
 	case isVerdict:

@@ -76,7 +76,7 @@ func parseKeptRuling(file []byte) (ruling.Draft, error) {
 	if err != nil {
 		return ruling.Draft{}, err
 	}
-	return ruling.ParseDraft(file)
+	return ruling.ParseAccepted(file)
 }
 
 // decided is the part of the findings that says how a record came by its ruling. An audit under

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -72,6 +74,27 @@ func (w *seedWriter) prepareFiles(ctx context.Context, chain *trust.Chain, live 
 		return
 	}
 	w.sender.PrepareFiles(ctx, dir)
+}
+
+// tryFiles writes the files that the seed of a running registry would have, and returns the bytes that those and the state take.
+func (w *seedWriter) tryFiles(ctx context.Context, chain *trust.Chain, live *audit.Result) (size uint64, err error) {
+	dir := w.dir.path(earlyFiles)
+	if !w.dir.has(earlyFiles) { // or else prepareFiles has, and they may be on their way
+		err = w.writeEarlyFiles(ctx, chain, live, dir)
+	}
+	err = errors.Join(err, w.written())
+	for _, root := range []string{dir, w.dir.path(earlyFile)} {
+		_ = filepath.WalkDir(root, func(_ string, file fs.DirEntry, unread error) error { // what cannot be read counts for nothing
+			if unread != nil {
+				return unread
+			}
+			if info, err := file.Info(); err == nil {
+				size += uint64(info.Size())
+			}
+			return nil
+		})
+	}
+	return size, err
 }
 
 func (w *seedWriter) writeEarlyFiles(ctx context.Context, chain *trust.Chain, live *audit.Result, dir string) error {

@@ -155,7 +155,24 @@ func (t *trial) getReady(ctx context.Context) error {
 	if err := t.held.seed.written(); err != nil {
 		return fmt.Errorf("nothing was fenced, since the seed's state cannot be written: %w", err)
 	}
-	return ctx.Err()
+	return cmp.Or(t.trySeed(ctx), ctx.Err())
+}
+
+// trySeed writes the seed as it would be now. The audit's progress, the copy of the log's unsaved end and the verdicts'
+// other forms can be written only after the fence, and take about as much again. So that much must be free too.
+func (t *trial) trySeed(ctx context.Context) error {
+	live := t.held.live
+	if live == nil {
+		return nil
+	}
+	size, err := t.held.seed.tryFiles(ctx, t.view.chain, live)
+	if durable.IsFull(err) {
+		return fmt.Errorf("nothing was fenced, since the seed cannot be written: %w", err)
+	}
+	if err != nil { // The answers to the fence may yet give what a source did not.
+		t.held.seed.dropEarly()
+	}
+	return t.needFree(leastRoom + size + roomPerVerdict*uint64(len(live.Replay.Quarantine)))
 }
 
 // lastCatchUps bounds how often getReady reads again, since an intruder may write faster than the link carries.
@@ -327,12 +344,14 @@ func (t *trial) noteOnlyKept(ctx context.Context, log *provenlog.Log) error {
 	return workdir.WriteJSON(string(t.dir), onlyKeptFile, chunkList{1, chunks[:min(len(chunks), mostCarried)]}, 0o644)
 }
 
-// leastRoom is for the findings, the record and the seed of a small registry.
-const leastRoom = 1 << 20
+// leastRoom is for the findings, the record and the seed of a small registry. roomPerVerdict is
+// for each verdict that the findings, the report, the briefing and the certificate list.
+const leastRoom, roomPerVerdict = 1 << 20, 2 << 10
 
-// checkDisk wants room for a seed. Its state is about as large as the progress of an audit, if there has been one.
-func (t *trial) checkDisk() error {
-	need := leastRoom + saved.Bytes(string(t.dir))
+// checkDisk wants room for a seed before the trustees are asked. Its state is about as large as the progress of an audit, if there has been one.
+func (t *trial) checkDisk() error { return t.needFree(leastRoom + saved.Bytes(string(t.dir))) }
+
+func (t *trial) needFree(need uint64) error {
 	if free, err := durable.Free(string(t.dir)); err == nil && free < need && !t.options.FenceAnyway { // some file systems do not say
 		return fmt.Errorf("nothing was fenced, since the seed needs about %d MiB, and %d are free: %w", need>>20, free>>20, syscall.ENOSPC)
 	}

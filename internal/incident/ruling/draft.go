@@ -79,8 +79,20 @@ func checkNoBranches(file []byte) error {
 	return nil
 }
 
-// ParseDraft reads a ruling's file.
+// ParseDraft reads a ruling's file, as a person has written it.
 func ParseDraft(file []byte) (Draft, error) {
+	d, err := ParseAccepted(file)
+	for i, t := range d.Stolen {
+		if t.Since != nil && t.Since.After(time.Now()) {
+			return Draft{}, fmt.Errorf("bad ruling: stolen key %d is stolen since %s, which is in the future and would void nothing: correct that, or this machine's clock",
+				i+1, t.Since.Format(time.RFC3339))
+		}
+	}
+	return d, err
+}
+
+// ParseAccepted reads a ruling that ParseDraft has accepted, at another time or on another machine. So it goes by no clock.
+func ParseAccepted(file []byte) (Draft, error) {
 	var d Draft
 	err := codec.StrictJSON(file, &d)
 	if e, ok := errors.AsType[*time.ParseError](err); ok {
@@ -103,9 +115,6 @@ func (d *Draft) check() error {
 	for i, t := range d.Stolen {
 		if t.Key == (sig.PublicKey{}) || (t.From == nil) == (t.Since == nil) {
 			return fmt.Errorf(`stolen key %d needs "key", and one of "from" (an index) and "since" (a time)`, i+1)
-		}
-		if t.Since != nil && t.Since.After(time.Now()) {
-			return fmt.Errorf(`stolen key %d is stolen since %s, which is in the future and would void nothing`, i+1, t.Since.Format(time.RFC3339))
 		}
 	}
 	if err := d.Irregular.Check(); err != nil {

@@ -32,7 +32,9 @@ type Letter struct {
 	From sig.PublicKey
 	// Sent is by the sender's clock.
 	Sent time.Time
-	Body []byte
+	// Arrived is by the reader's. It is zero unless the reader saw this letter take the place of another.
+	Arrived time.Time
+	Body    []byte
 	// Mine says that the Box that read the letter also wrote it.
 	Mine bool
 }

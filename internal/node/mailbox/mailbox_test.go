@@ -317,6 +317,28 @@ func TestALetterFromTheFutureDoesNotLockItsSlot(t *testing.T) {
 	})
 }
 
+func TestAReaderDatesALetterThatItSeesArriveByItsOwnClock(t *testing.T) {
+	inScene(t, func(s *scene) {
+		sender := s.open(Commander, operator)
+		sender.lastSent = time.Now().AddDate(1, 0, 0).UnixNano()
+		s.post(sender, "old")
+		views := sender.Watch(s.t.Context())
+		if first := (<-views).Letters; len(first) > 0 && !first[0].Arrived.IsZero() {
+			s.t.Error("a letter that was there at the first look has just arrived")
+		}
+		time.Sleep(time.Hour)
+		s.post(sender, "new")
+		for v := range views {
+			if bodiesOf(v) == "new" {
+				if age := time.Since(v.Letters[0].Arrived); age < 0 || age > time.Minute {
+					s.t.Errorf("it arrived %v ago", age)
+				}
+				return
+			}
+		}
+	})
+}
+
 func TestAFloodDelaysNoOtherSlotAndSparesTheReadersLink(t *testing.T) {
 	testenv.Slow(t)
 	inScene(t, func(s *scene) {

@@ -186,7 +186,7 @@ func (r *reader) view() (v View) {
 		}
 		if sr.read != nil {
 			e := &sr.read.Envelope
-			v.Letters = append(v.Letters, Letter{s.role, s.from, time.Unix(0, e.Sent), sr.read.Body, e.Pass.Deputy == r.box.pass.Deputy})
+			v.Letters = append(v.Letters, Letter{s.role, s.from, time.Unix(0, e.Sent), sr.arrived, sr.read.Body, e.Pass.Deputy == r.box.pass.Deputy})
 		}
 	}
 	slices.SortFunc(v.Letters, func(a, b Letter) int {

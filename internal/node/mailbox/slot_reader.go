@@ -15,8 +15,10 @@ import (
 
 // A slotReader keeps one slot's letter up to date. Each has its own pace and calls, so that no slot delays another.
 type slotReader struct {
-	read   *item
-	wanted *envelope // whose body is being fetched
+	read *item
+	// arrived is as in Letter.
+	arrived time.Time
+	wanted  *envelope // whose body is being fetched
 	// holders are the mirrors that list wanted, the first to do so first.
 	holders *atomic.Pointer[[]int]
 	stop    context.CancelFunc
@@ -37,8 +39,7 @@ func (s *slotReader) consider(ctx context.Context, r *reader, offers []offer, in
 	case !found:
 		s.want(nil)
 	case isAtHand:
-		s.want(nil)
-		s.read = &item{e, body}
+		s.take(&item{e, body})
 	case s.wanted != nil && *s.wanted == e:
 		holders := slices.Clone(*s.holders.Load())
 		for _, m := range best.mirrors {
@@ -64,9 +65,15 @@ func (s *slotReader) want(e *envelope) {
 
 func (s *slotReader) receive(it item) {
 	if s.wanted != nil && *s.wanted == it.Envelope {
-		s.want(nil)
-		s.read = &it
+		s.take(&it)
 	}
+}
+
+func (s *slotReader) take(it *item) {
+	if s.want(nil); s.read != nil && s.read.Envelope != it.Envelope {
+		s.arrived = time.Now()
+	}
+	s.read = it
 }
 
 // fetch asks one mirror for a body, and the next as well if that fails or is slow. A failed mirror is tried again later.
