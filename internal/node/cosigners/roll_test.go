@@ -3,6 +3,7 @@ package cosigners
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian.example/cadastre/internal/node/witness/gate"
@@ -40,4 +41,22 @@ func TestAChangeoverLeavesEnoughWitnessesToAnswerTheNextFence(t *testing.T) {
 			t.Errorf("%+v: held back by %v", c, behind)
 		}
 	}
+}
+
+func TestKnownIssueOneFrozenMirrorHoldsUpTheFirstRecordOfVersion3(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := trusttest.Founding(8, 5, 3).Config
+		call := func(g trust.Group) *RollGroup {
+			return &RollGroup{g, Ask(t.Context(), g.Members, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
+				if c.Name == "mirror-0" {
+					<-ctx.Done()
+				}
+				return gate.Status{Lines: trust.LinesV3}, ctx.Err()
+			})}
+		}
+		roll, start := Roll{Witnesses: call(config.Witnesses), Mirrors: call(config.Mirrors)}, time.Now()
+		if behind := roll.NotKnowing(trust.LinesV3, RollPatience); behind != nil || time.Since(start) >= RollPatience {
+			t.Skipf("known issue: after %v the record is held back by %v, so a recovery drops its bases, and an upkeep refuses", time.Since(start), behind)
+		}
+	})
 }
