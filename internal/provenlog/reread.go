@@ -84,10 +84,10 @@ func (l *Log) ProbeGaps(ctx context.Context, gaps replay.Gaps) error {
 	return l.proveWithGaps(ctx, nil, gaps)
 }
 
-// StillLacks reports whether the holes among the first entries are just these gaps, as far as ProbeGaps shows. It leaves the tallies alone.
-func (l *Log) StillLacks(ctx context.Context, size uint64, gaps replay.Gaps) bool {
+// StillLacks reports whether the holes among the first entries are just these gaps, as far as ProbeGaps shows of some suspect ones. It leaves the tallies alone.
+func (l *Log) StillLacks(ctx context.Context, size uint64, gaps, suspect replay.Gaps) bool {
 	again := l.Again()
-	return again.ProbeGaps(ctx, gaps) == nil && slices.Equal(gapsOf(again.Skipped()).Within(0, size), gaps)
+	return again.ProbeGaps(ctx, suspect) == nil && slices.Equal(gapsOf(again.Skipped()).Within(0, size), gaps)
 }
 
 // proveWithGaps proves these chunks, and those of the gaps that no trustees have given up.

@@ -111,23 +111,23 @@ func (f *verifyFlags) checkCertificate(cmd *cobra.Command, chain *trust.Chain, p
 	if !f.replays() {
 		return verifying.OfCertificate(chain, v, nil), nil
 	}
-	changes, err := f.recompute(cmd, v)
+	done, err := f.recompute(cmd, v)
 	if err != nil {
 		return none, err
 	}
-	return verifying.OfCertificate(chain, v, &verifying.Replay{Changes: changes, Resumed: f.dir != ""}), nil
+	return verifying.OfCertificate(chain, v, &verifying.Replay{Changes: done.Changes, Uncompared: done.Uncompared, Resumed: f.dir != ""}), nil
 }
 
-// recompute replays the copies that the flags name, and returns how many changes they hold.
-func (f *verifyFlags) recompute(cmd *cobra.Command, v *certificate.Verified) (uint64, error) {
+// recompute replays the copies that the flags name.
+func (f *verifyFlags) recompute(cmd *cobra.Command, v *certificate.Verified) (*recheck.Recomputed, error) {
 	sources := provenlog.Sources{Locations: f.logs}
 	if err := f.earlier.Read(&sources); err != nil {
-		return 0, err
+		return nil, err
 	}
 	log := progress.New(cmd.ErrOrStderr())
 	pool, err := f.workers.Dial(cmd, log)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	sources.Attached = pool.Attached(f.logs)
 	return recheck.Recompute(cmd.Context(), f.dir, pool, v, sources, log)

@@ -157,7 +157,7 @@ func writeLeftStanding(w io.Writer, f *findings.Findings, ruling rules.Ruling) {
 			if known && owner == entry.Pool && !slices.ContainsFunc(named, func(t rules.Theft) bool { return t.Key == key }) {
 				named = append(named, rules.Theft{Key: key})
 				fmt.Fprintf(w, "WARNING: the registrar's key %.16s signed the forgery at entry %d, and this recovery does not rule it stolen. "+
-					"All that it signed validly stands.\n", key.String(), c.Index)
+					"The key is replaced, but all that it signed validly stands. If the registrar's staff have reviewed that and own it all, no ruling is needed: ask them.\n", key.String(), c.Index)
 			}
 		}
 	}
@@ -168,9 +168,17 @@ func writeUnruled(w io.Writer, f *findings.Findings, record *trust.Record) {
 	if uint64(f.Irregulars.Kept) > record.KeptIrregular {
 		fmt.Fprintf(w, "WARNING: it lets %s stand, and admits to %d.\n", explain.Plural(f.Irregulars.Kept, "irregular change"), record.KeptIrregular)
 	}
-	if len(record.Ruling.Stolen)+len(record.Ruling.Void) == 0 && f.Reviewable > f.LackingKeys {
-		fmt.Fprintf(w, "WARNING: the record has no ruling on any key or change. It keeps %s on the registrar's word alone: the report lists them for review.\n",
-			explain.Plural(int(f.Reviewable-f.LackingKeys), "action"))
+	if unseen := record.KeptIrregular - min(record.KeptIrregular, uint64(f.Irregulars.Kept)); unseen > 0 && f.Base != nil {
+		fmt.Fprintf(w, "It admits to keeping %s that this check did not find. Lapsed sales and changes that swell answers are not looked for before entry %d, unless you give --from-start.\n",
+			explain.Plural(int(unseen), "irregular change"), f.Base.Size)
+	}
+	if len(record.Ruling.Stolen)+len(record.Ruling.Void) == 0 && f.OnRegistrarsWord() > 0 {
+		where := "the report lists them for review"
+		if f.ReviewableBeforeBase > 0 {
+			where = fmt.Sprintf("%d lie before the base, so only the operator's report lists those, or a check with --from-start", f.ReviewableBeforeBase)
+		}
+		fmt.Fprintf(w, "WARNING: the record has no ruling on any key or change. It keeps %s on the registrar's word alone: %s.\n",
+			explain.Plural(int(f.OnRegistrarsWord()), "action"), where)
 	}
 }
 

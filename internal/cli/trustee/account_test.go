@@ -7,7 +7,9 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/explain/explaintest"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 func TestAFloodDoesNotSilenceTheWarningThatTheRegistrarsKeyForged(t *testing.T) {
@@ -23,6 +25,21 @@ func TestAFloodDoesNotSilenceTheWarningThatTheRegistrarsKeyForged(t *testing.T) 
 	for _, want := range []string{fmt.Sprint("signed the forgery at entry ", forgery), "Gained by a forged or voided change (1):\n  \"THIEF\""} {
 		if !strings.Contains(screen, want) {
 			t.Errorf("the screen lacks %q:\n%s", want, screen)
+		}
+	}
+}
+
+func TestFromABaseARecordWithNoRulingIsStillWarnedOf(t *testing.T) {
+	f := new(findings.Findings)
+	f.Base, f.ReviewableBeforeBase = &trust.SignedBase{BaseID: trust.BaseID{Size: 50}}, 39
+	for after, want := range map[uint64]string{0: "It keeps 39 actions", 4: "It keeps 43 actions"} {
+		var screen strings.Builder
+		f.Reviewable = after
+		writeUnruled(&screen, f, &trust.Record{KeptIrregular: 1})
+		for _, want := range []string{want, "39 lie before the base", "1 irregular change that this check did not find"} {
+			if !strings.Contains(screen.String(), want) {
+				t.Errorf("the screen lacks %q:\n%s", want, screen.String())
+			}
 		}
 	}
 }

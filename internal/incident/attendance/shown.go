@@ -40,6 +40,8 @@ type Effect struct {
 	Kept            uint64 `json:"kept,omitempty"`
 	Revived         int    `json:"revived,omitempty"`
 	StolenApprovals int    `json:"stolen_approvals,omitempty"`
+	// FromBase says that Kept leaves out the kinds of irregular change that a base does not carry.
+	FromBase bool `json:"from_base,omitempty"`
 }
 
 // EffectOf names up to most holders of each group.
@@ -48,7 +50,7 @@ func EffectOf(f *findings.Findings, impact *explain.Impact, most int) *Effect {
 	impact.WriteText(&text, most)
 	return &Effect{
 		Verdicts: f.QuarantineRoot, Lines: strings.Split(strings.TrimSpace(text.String()), "\n"),
-		Kept: uint64(f.Irregulars.Kept), Revived: len(f.Revived), StolenApprovals: f.StolenApprovals,
+		Kept: uint64(f.Irregulars.Kept), Revived: len(f.Revived), StolenApprovals: f.StolenApprovals, FromBase: f.Base != nil,
 	}
 }
 
@@ -113,6 +115,9 @@ func (s *Shown) Changes(record *trust.Record, r *Recomputed) (c Changes) {
 	}
 	was, is := s.Effect, r.Effect
 	kept := max(record.KeptIrregular, is.Kept)
+	if was.FromBase && is.FromBase { // The record's count is of the whole log. The screen tells of the difference, which is no change.
+		kept = is.Kept
+	}
 	add(kept != was.Kept, "It keeps %d irregular changes, where you were shown %d. Your report lists them.", kept, was.Kept)
 	add(is.Revived != was.Revived, "It REVIVES %d changes that may be forgeries, where you were shown %d.", is.Revived, was.Revived)
 	add(is.StolenApprovals != was.StolenApprovals, "It lets %d changes stand that a stolen key approved, where you were shown %d.", is.StolenApprovals, was.StolenApprovals)

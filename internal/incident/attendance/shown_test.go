@@ -114,7 +114,9 @@ func TestNoFieldOfARecordDepartsUnsaid(t *testing.T) {
 	if changes() != "" {
 		t.Fatal(changes())
 	}
-	tryEveryField(t, recomputed, changes, "State") // in which the members are looked up
+	tryEveryField(t, recomputed, changes,
+		"State",           // in which the members are looked up
+		"Effect.FromBase") // which is how the check was made, and nothing that the record does
 	tryEveryField(t, r, changes,
 		// ceremony.NewReview refuses any other.
 		"Registry", "Epoch", "Previous", "Import",
@@ -183,6 +185,17 @@ func TestEachDepartureFromWhatWasShownIsTold(t *testing.T) {
 		edit(shown, r, recomputed)
 		if got := strings.Join(shown.Changes(r, recomputed).Lines, "\n"); !strings.Contains(got, want) || want == "" && got != "" {
 			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}
+
+func TestALapsedSaleBeforeTheBaseIsNoChangeSinceTheFence(t *testing.T) {
+	_, p, r := scene(t)
+	r.KeptIrregular = 1
+	shown := &Shown{Fence: r.Fence.Digest(), Agreed: true, Proposal: p, Version: r.Version(), Effect: &Effect{FromBase: true}}
+	for keptSince := range uint64(2) {
+		if lines := shown.Changes(r, &Recomputed{SameRuling: true, Effect: &Effect{FromBase: true, Kept: keptSince}}).Lines; len(lines) != int(keptSince) {
+			t.Errorf("with %d kept after the base, it says %q", keptSince, lines)
 		}
 	}
 }

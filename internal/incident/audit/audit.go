@@ -1,7 +1,8 @@
 // Package audit finds out what a registry's legitimate state is, from copies
 // that cannot be trusted. It only reads.
 //
-// An Auditor takes a Request (request.go), and runs the other packages of this folder in order (examine.go):
+// An Auditor takes a Request (request.go), and runs the other packages of this folder in order (examine.go),
+// again from an earlier start if need be (attempts.go):
 //
 //   - settle finds the head;
 //   - the log is replayed, each chunk from whichever source has bytes that hash into the head (provenlog);
@@ -49,9 +50,6 @@ type Auditor struct {
 	expected *saved.EarlyWaypoint
 	// clocks is what AskForClocks began, or nil.
 	clocks *snapshots.Ahead
-	// holesDiffer and voidsEarlier are why an examination is being made again: without any progress, or from an earlier start.
-	holesDiffer  bool
-	voidsEarlier *ruling.BeforeBase
 	// sealsOverdue is as seals.Check.Overdue. It lasts from one of a monitor's audits to the next.
 	sealsOverdue bool
 }

@@ -69,7 +69,7 @@ func (a *Auditor) LaterSaved(ctx context.Context, s *settle.Standing, after uint
 // CatchUpTo is CatchUp, given the SavedHead.
 func (a *Auditor) CatchUpTo(ctx context.Context, s *settle.Standing) (*Result, error) {
 	held := a.From.progress()
-	if held != nil && held.Draft == a.Draft.Digest() && held.Tree == s.Tree() && len(a.From.Holes) == 0 {
+	if held != nil && held.Draft == a.Draft.Digest() && held.Tree == s.Tree() && len(a.From.Holes)+len(a.Draft.GiveUp.Entries) == 0 {
 		return a.From, nil
 	}
 	turn := *a

@@ -11,12 +11,12 @@ import (
 	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/incident/basecheck"
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/seals"
-	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
@@ -25,208 +25,234 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// Examine audits the log up to a settled head. If a record has been drafted for
-// that head, the entries that it gives up stay out. It writes only a trustee's stopovers, and may
-// leave documents for FinishDocuments.
-func (a *Auditor) Examine(ctx context.Context, s *settle.Standing, drafted *trust.Record) (*Result, error) {
-	return a.examineWidely(ctx, s, drafted, false)
+// An examination is one attempt to audit a head. Its steps fill in r.
+type examination struct {
+	*Auditor
+	bounds
+	r *Result
+	// drafted is nil unless a record has been drafted for that head.
+	drafted       *trust.Record
+	keepWaypoints bool
+
+	// beside is the work that goes on while the log is replayed. It gives unwitnessed.
+	beside      sync.WaitGroup
+	unwitnessed sources.Known
+	// seen is as replay.Options.SeenBy, and agreed says how far each source is true.
+	seen   func() []int64
+	agreed func() []uint64
+
+	from      *start
+	docs      *documents.Check
+	comparing *basecheck.Check
 }
 
-// examineWidely tries again with more sources if some entries are in none. Only an audit
-// keeps waypoints and notes: a recovery waits for nothing that it does not need.
-func (a *Auditor) examineWidely(ctx context.Context, s *settle.Standing, drafted *trust.Record, keepWaypoints bool) (r *Result, err error) {
-	examine := func() error {
-		return a.withinMemory(ctx, s.Head.Tree.Size(), func(ctx context.Context) (err error) {
-			r, err = a.examine(ctx, s, drafted, keepWaypoints)
-			return err
-		})
-	}
-	defer func() { a.holesDiffer, a.voidsEarlier = false, nil }()
-	for err = examine(); errors.As(err, &a.voidsEarlier); err = examine() {
-		a.Log.Printf("going further back, since %v", err)
-	}
-	if errors.Is(err, ErrMemory) {
-		return nil, err
-	}
-	_, refused := errors.AsType[*findings.Refusal](err)
-	// What seems lost may be in a source that was only slow.
-	if (refused || errors.Is(err, errOtherHoles) || err == nil && len(r.Holes) > 0) && a.Search().AwaitSlowSources(ctx, s) {
-		err = examine()
-	}
-	// Or every node may have been away for a moment of a long download.
-	if err == nil && len(r.Holes) > 0 && a.Search().ReopenAfterOutage(ctx, s, r.Holes) {
-		err = examine()
-	}
-	if errors.Is(err, errOtherHoles) {
-		a.From, a.holesDiffer = nil, true
-		err = examine()
-	}
-	return r, s.Copies.MissingOrUnread(err)
-}
-
-func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
+func (e *examination) run(ctx context.Context) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	var beside sync.WaitGroup
-	defer beside.Wait()
+	defer e.beside.Wait()
 	defer cancel() // before the wait, which an early return would otherwise sit out
-	r := a.begin(s)
-	f, tree := r.Findings, s.Head.Tree
-	if s.IsLastSaved {
-		a.Log.Printf("head: %d entries, the last that are known to be fully cosigned", tree.Size())
-	} else {
-		a.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", tree.Size(), len(s.Head.Within))
-	}
-	if err := a.resolveRuling(ctx, r, drafted); err != nil {
+	r, tree := e.r, e.r.Head.Tree
+	e.sayHead()
+	if err := e.resolveRuling(ctx, r, e.drafted); err != nil {
 		return nil, err
 	}
-	job, starts := a.startsOf(ctx, r, drafted)
-	comparing, stopAsking := a.beginComparing(ctx, r)
+	job, starts := e.starts(ctx)
+	var stopAsking func()
+	e.comparing, stopAsking = e.beginComparing(ctx, r)
 	defer stopAsking()
-	// The scan starts meanwhile, since only the holdings need these.
-	seen := sync.OnceValue(func() []int64 { return seenBy(ctx, r.witnesses, tree) })
 	// A node that departs from the head before a base would have a trustee read the log from there.
-	skipsNodes := len(starts) > 1
-	if !skipsNodes {
-		r.witnesses = r.witnesses.Since(0)
-		beside.Go(func() { seen() })
+	mayUseBase := len(starts) > 1
+	e.seen = sync.OnceValue(func() []int64 { return seenBy(ctx, r.witnesses, tree) })
+	if !mayUseBase {
+		e.askClocks(0)
 	}
-	for _, record := range a.Chain.Records(1) { // Each takes some round trips, which the last check would make one after another.
+	e.compareSources(ctx, mayUseBase)
+
+	e.docs = documents.NewCheck(r.Copies, e.agreed, tree.Size())
+	defer e.docs.Wait()
+	e.openLog()
+	defer r.Log.Repairs.Flush()
+	defer r.Log.AwaitKept()
+	err := e.prepareInput(ctx)
+	if err != nil {
+		return nil, err
+	}
+	e.sizeOwnCopy(ctx, r.Log, starts[0].Size())
+	if e.from, err = e.open(ctx, job, starts); err != nil {
+		return nil, err
+	}
+	defer e.from.kept.Wait()
+	if r.Findings.Base, r.shelf = e.from.base, e.shelf(e.from.base); mayUseBase {
+		e.askClocks(r.Findings.BaseSize())
+	}
+	e.beside.Go(func() { e.findUnwitnessed(ctx) })
+
+	options, notes, err := e.replayOptions()
+	if err != nil {
+		return nil, err
+	}
+	defer e.warnOfNotes(notes)
+	if err := e.replay(ctx, options); err != nil {
+		return nil, err
+	}
+	if err := e.hear(ctx); err != nil {
+		return nil, err
+	}
+	return r, ctx.Err()
+}
+
+func (e *examination) sayHead() {
+	if head := e.r.Head; e.r.IsLastSaved {
+		e.Log.Printf("head: %d entries, the last that are known to be fully cosigned", head.Tree.Size())
+	} else {
+		e.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", head.Tree.Size(), len(head.Within))
+	}
+}
+
+// askClocks starts to date the entries from first on. The scan starts meanwhile, since only the holdings need that.
+func (e *examination) askClocks(first uint64) {
+	e.r.witnesses = e.r.witnesses.Since(first)
+	e.beside.Go(func() { e.seen() })
+}
+
+// compareSources starts to bisect them. The replay proves each chunk that it reads, so it need not wait for that.
+func (e *examination) compareSources(ctx context.Context, skipsNodes bool) {
+	r, f, tree := e.r, e.r.Findings, e.r.Head.Tree
+	for _, record := range e.Chain.Records(1) { // Each takes some round trips, which the last check would make one after another.
 		if record.Kind == trust.Upkeep && record.Head.Size <= tree.Size() {
-			beside.Go(func() { tree.RootAt(record.Head.Size) })
+			e.beside.Go(func() { tree.RootAt(record.Head.Size) })
 		}
 	}
-	// The replay proves each chunk that it reads, so it need not wait for the sources to be bisected.
-	agreed := sync.OnceValue(func() (agreed []uint64) {
-		if a.Unreported && !a.Scan || skipsNodes {
-			f.Sources = sources.BisectDirectories(s.Copies, tree)
+	// The result keeps agreed, so that must not hold the auditor, whose From has the result before.
+	isUnreported, scan, log := e.Unreported, e.Scan, e.Log
+	e.agreed = sync.OnceValue(func() (agreed []uint64) {
+		if isUnreported && !scan || skipsNodes {
+			f.Sources = sources.BisectDirectories(r.Copies, tree)
 		} else {
-			f.Sources = sources.Bisect(s.Copies, tree, a.Scan)
+			f.Sources = sources.Bisect(r.Copies, tree, scan)
 		}
 		for _, src := range f.Sources {
 			agreed = append(agreed, src.Agreed)
-			if !a.Unreported && !skipsNodes {
-				a.Log.Printf("source %s", src.Describe())
+			if !isUnreported && !skipsNodes {
+				log.Printf("source %s", src.Describe())
 			}
 		}
 		return agreed
 	})
-	beside.Go(func() {
-		agreed()
+	e.beside.Go(func() {
+		e.agreed()
 		if !skipsNodes {
-			sources.DateDepartures(ctx, s.Copies, r.witnesses, tree, s.Refusal == nil, f.Sources)
+			sources.DateDepartures(ctx, r.Copies, r.witnesses, tree, r.Refusal == nil, f.Sources)
 		}
 	})
+}
 
-	records := a.Chain.Records(0)
-	adopted := a.Draft.AdoptQuarantine
-	if drafted != nil {
-		records = append(records, drafted)
-		adopted = drafted.Adopted
+func (e *examination) findUnwitnessed(ctx context.Context) {
+	r, f := e.r, e.r.Findings
+	if then := cmp.Or(e.from.earlier, new(saved.Progress)); f.Base == nil {
+		f.Unwitnessed, f.MoreUnwitnessed, e.unwitnessed = sources.Unwitnessed(ctx, r.Copies, e.Chain, r.Head.Tree, e.agreed(), then.Unwitnessed, then.Tree.Size)
 	}
-	read := provenlog.NewLog(tree, provenlog.Lost(records...))
-	docs := documents.NewCheck(s.Copies, agreed, tree.Size())
-	defer docs.Wait()
-	if a.Scan {
-		read.ScanTo = agreed()
+}
+
+// records are the chain's, and then any that is drafted.
+func (e *examination) records() []*trust.Record {
+	if e.drafted != nil {
+		return append(e.Chain.Records(0), e.drafted)
 	}
-	if a.Dir != "" {
-		read.Repairs = provenlog.NewRepairs(filepath.Join(a.Dir, workdir.RepairsDir))
+	return e.Chain.Records(0)
+}
+
+func (e *examination) openLog() {
+	read := provenlog.NewLog(e.r.Head.Tree, provenlog.Lost(e.records()...))
+	if e.Scan {
+		read.ScanTo = e.agreed()
 	}
-	defer read.Repairs.Flush()
-	defer read.AwaitKept()
-	read.Fingerprints = a.Fingerprints
-	r.Log, read.Progress = read, a.Log
-	certified, err := a.earlierQuarantine(ctx, s, records, adopted)
-	if err != nil {
-		return nil, err
+	if e.Dir != "" {
+		read.Repairs = provenlog.NewRepairs(filepath.Join(e.Dir, workdir.RepairsDir))
 	}
-	r.certified = certified
-	r.input = replay.Log{Size: tree.Size(), Epochs: a.Chain.Effects(), Certified: certified, Machine: a.machine()}
-	if drafted != nil {
-		r.input.Rules = uint64(drafted.Config.Rules)
+	e.r.Log, read.Fingerprints, read.Progress = read, e.Fingerprints, e.Log
+}
+
+// prepareInput gives the replay all that it takes but the entries.
+func (e *examination) prepareInput(ctx context.Context) (err error) {
+	r, adopted := e.r, e.Draft.AdoptQuarantine
+	r.input = replay.Log{Size: r.Head.Tree.Size(), Epochs: e.Chain.Effects(), Machine: e.machine()}
+	if e.drafted != nil {
+		adopted, r.input.Rules = e.drafted.Adopted, uint64(e.drafted.Config.Rules)
 	}
-	a.sizeOwnCopy(ctx, read, starts[0].Size())
-	from, err := a.open(ctx, r, job, starts, keepWaypoints)
-	if err != nil {
-		return nil, err
-	}
-	kept, earlier, counted := from.kept, from.earlier, from.counted
-	if f.Base, r.shelf = from.base, a.shelf(from.base); skipsNodes {
-		r.witnesses = r.witnesses.Since(f.BaseSize())
-		beside.Go(func() { seen() })
-	}
-	var found sources.Known
-	beside.Go(func() {
-		if then := cmp.Or(earlier, new(saved.Progress)); f.Base == nil {
-			f.Unwitnessed, f.MoreUnwitnessed, found = sources.Unwitnessed(ctx, s.Copies, a.Chain, tree, agreed(), then.Unwitnessed, then.Tree.Size)
-		}
-	})
-	options := replay.Options{Pending: f.Ruling, SeenBy: seen}
-	defer kept.Wait()
-	options.Waypoints, options.Stopover, options.Stopovers = from.waypoints, from.stopover, a.stopovers(r, from)
-	if keepWaypoints && f.Base == nil { // The next base is nearer than a waypoint would be.
+	r.certified, err = e.earlierQuarantine(ctx, r.Standing, e.records(), adopted)
+	r.input.Certified = r.certified
+	return err
+}
+
+// replayOptions also returns the writer of the notes on each chunk, or nil.
+func (e *examination) replayOptions() (options replay.Options, notes *mentions.Writer, _ error) {
+	r, f, from, earlier := e.r, e.r.Findings, e.from, e.from.earlier
+	options = replay.Options{Pending: f.Ruling, SeenBy: e.seen}
+	options.Waypoints, options.Stopover, options.Stopovers = from.waypoints, from.stopover, e.stopovers(r, from)
+	if e.keepWaypoints && f.Base == nil { // The next base is nearer than a waypoint would be.
 		if r.shelf != nil {
-			if _, err := saved.ClaimFolder(a.Dir, r.shelf); err != nil {
-				return nil, err
+			if _, err := saved.ClaimFolder(e.Dir, r.shelf); err != nil {
+				return options, nil, err
 			}
 		}
-		kept.AdoptProgress()
-		options.KeepWaypoint = kept.Keep
-		notes := mentions.NewWriter(a.Dir, read.WholeHash, earlier == nil)
-		options.Scanned = notes.Add
-		defer a.warnOfNotes(notes)
-		if a.checksAllSeals() {
-			options.SealsOnTheWay = (&seals.Check{Chain: a.Chain, Findings: f, Input: r.input, Pending: f.Ruling, Entries: read, Dir: a.Dir}).Unchecked()
+		from.kept.AdoptProgress()
+		notes = mentions.NewWriter(e.Dir, r.Log.WholeHash, earlier == nil)
+		options.KeepWaypoint, options.Scanned = from.kept.Keep, notes.Add
+		if e.checksAllSeals() {
+			options.SealsOnTheWay = (&seals.Check{Chain: e.Chain, Findings: f, Input: r.input, Pending: f.Ruling, Entries: r.Log, Dir: e.Dir}).Unchecked()
 		}
 	}
 	// The replay without the ruling is the same for every ruling of one reach.
-	if earlier == nil || counted == nil || counted() == nil || counted().Size < earlier.Tree.Size {
-		options.Second, options.Unruled = new(ruling.Allowance(a.Allowance, r.input.Size)), a.expectUnruled(from, f.Ruling.Reach())
+	if counted := from.counted; earlier == nil || counted == nil || counted() == nil || counted().Size < earlier.Tree.Size {
+		options.Second, options.Unruled = new(ruling.Allowance(e.Allowance, r.input.Size)), e.expectUnruled(from, f.Ruling.Reach())
 	}
-	options.Bases = a.basesToCompare(comparing, earlier != nil)
-	if err := a.replay(ctx, options, r, earlier, read, docs); err != nil {
-		return nil, err
-	}
-	sealed := a.sealsOf(r)
+	options.Bases = e.basesToCompare(e.comparing, earlier != nil)
+	return options, notes, nil
+}
+
+// hear carries out the draft on the finished replay, and completes the findings.
+func (e *examination) hear(ctx context.Context) error {
+	r, f, tree := e.r, e.r.Findings, e.r.Head.Tree
+	sealed := e.sealsOf(r)
 	sealed.Recall()
-	a.sealsOverdue = sealed.Overdue
+	e.sealsOverdue = sealed.Overdue
 	hearing := &ruling.Hearing{
-		ForRecord: a.Purpose == BeforeFence || a.Purpose == ForRecovery, TrueUntil: sealed.TrueUntil,
-		Chain: a.Chain, Draft: a.Draft, Irregular: a.Irregular, Findings: f, Witnesses: r.witnesses,
-		Input: r.input, Options: r.options, Entries: read, Replay: r.Replay, Allowance: a.Allowance, Dir: a.Dir, Pool: a.Pool, Log: a.Log,
+		ForRecord: e.Purpose == BeforeFence || e.Purpose == ForRecovery, TrueUntil: sealed.TrueUntil,
+		Chain: e.Chain, Draft: e.Draft, Irregular: e.Irregular, Findings: f, Witnesses: r.witnesses,
+		Input: r.input, Options: r.options, Entries: r.Log, Replay: r.Replay, Allowance: e.Allowance, Dir: e.Dir, Pool: e.Pool, Log: e.Log,
 	}
-	a.recallHearing(hearing, earlier, counted)
-	undecided, err := hearing.Decide(ctx, drafted != nil)
+	e.recallHearing(hearing, e.from.earlier, e.from.counted)
+	undecided, err := hearing.Decide(ctx, e.drafted != nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	r.Replay = hearing.Replay
-	docs.Flush()
+	e.docs.Flush()
 	erased := documents.ErasedBy(tree, r.Replay.Erasures, r.Replay.Ledger.Store)
-	beside.Wait()
-	a.Search().HearRest(s, f)
-	if err := a.askAboutCopy(ctx, r); err != nil {
-		return nil, err
+	e.beside.Wait()
+	e.Search().HearRest(r.Standing, f)
+	if err := e.askAboutCopy(ctx, r); err != nil {
+		return err
 	}
-	r.conclude(a.Chain, read, docs, erased, found)
-	r.saved.Draft = a.Draft.Digest()
+	r.conclude(e.Chain, r.Log, e.docs, erased, e.unwitnessed)
+	r.saved.Draft = e.Draft.Digest()
 	if err := hearing.FindRevived(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	r.keepHearing(hearing, earlier)
-	a.sealsOf(r).CompareLast(hearing)
-	if err := a.finishComparing(ctx, comparing, r); err != nil {
-		return nil, err
+	r.keepHearing(hearing, e.from.earlier)
+	e.sealsOf(r).CompareLast(hearing)
+	if err := e.finishComparing(ctx, e.comparing, r); err != nil {
+		return err
 	}
-	f.UnexceptedPages = ruling.UnexceptedPages(f.Ruling, r.Replay, certified, tree.EntriesAt)
+	f.UnexceptedPages = ruling.UnexceptedPages(f.Ruling, r.Replay, r.certified, tree.EntriesAt)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
-		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)
+		f.Refusal = cmp.Or(e.refuseReplayed(r, e.drafted), undecided)
 	}
-	if f.Refusal == nil && drafted == nil { // each trustee's check decides on a record's
+	if f.Refusal == nil && e.drafted == nil { // each trustee's check decides on a record's
 		f.Refusal = ruling.RefuseRevived(f)
 	}
-	return r, ctx.Err()
+	return nil
 }
 
 // resolveRuling turns the draft into the findings' ruling.
@@ -256,6 +282,9 @@ func (a *Auditor) sealsOf(r *Result) *seals.Check {
 }
 
 func (a *Auditor) warnOfNotes(notes *mentions.Writer) {
+	if notes == nil {
+		return
+	}
 	if err := notes.Err(); err != nil {
 		a.Log.Printf("explaining a key or a resource will take longer, since not every chunk could be noted: %v", err)
 	}
@@ -277,7 +306,8 @@ func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Ref
 		ruling.RefuseUndoneExceptions(a.Chain.Effects(), r.Findings, r.certified), ruling.RefuseUnexceptedPages(r.Findings))
 }
 
-func (a *Auditor) replay(ctx context.Context, options replay.Options, r *Result, earlier *saved.Progress, read *provenlog.Log, docs *documents.Check) (err error) {
+func (e *examination) replay(ctx context.Context, options replay.Options) (err error) {
+	a, r, earlier, read, docs := e.Auditor, e.r, e.from.earlier, e.r.Log, e.docs
 	r.input.Stored = read.Stored()
 	r.input.NewReader = read.NewReader
 	options.Documents = docs.Chunk

@@ -26,16 +26,20 @@ func (r *Result) progress() *saved.Progress {
 }
 
 // resumeOn gathers the progress that rests on a base, or on none if that is nil.
-func (a *Auditor) resumeOn(r *Result, base *trust.SignedBase, keepWaypoints bool) *start {
+func (e *examination) resumeOn(base *trust.SignedBase) *start {
+	a, r := e.Auditor, e.r
 	tree, reach, held := r.Head.Tree, r.Findings.Ruling.Reach(), a.heldOn(base)
 	s := &start{base: base, kept: &saved.Waypoints{Dir: saved.Folder(a.Dir, a.shelf(base)), Registry: a.Chain.ID(), Tree: tree, Log: a.Log}}
 	var read func() (*saved.Progress, error)
 	if a.shelf(base) == nil {
-		if keepWaypoints && !a.Scan && reach < tree.Size() && a.expected == nil {
+		if e.keepWaypoints && !a.Scan && reach < tree.Size() && a.expected == nil {
 			a.expected = saved.ExpectWaypoint(a.Dir, reach)
 		}
 		s.kept.Early, a.expected = a.expected, nil
 		read, a.Progress = a.Progress, nil // a later audit must read what this one saves
+	}
+	if e.afresh {
+		read = func() (*saved.Progress, error) { return nil, errOtherHoles }
 	}
 	s.waypoints, s.counted = s.kept, a.expectCounted(s.kept.Dir, held, tree, reach)
 	if s.earlier = a.resume(held, read, s.kept); s.earlier != nil && s.earlier.Tree.Size >= a.progressEnd(base) {
@@ -51,8 +55,6 @@ func (a *Auditor) resume(held *saved.Progress, read func() (*saved.Progress, err
 	switch {
 	case a.Scan: // which is to read every entry again
 		return nil
-	case a.holesDiffer:
-		read = func() (*saved.Progress, error) { return nil, errOtherHoles }
 	case held != nil && held.Fits(a.Chain.ID(), tree) == nil:
 		return held
 	case read == nil:
@@ -124,8 +126,20 @@ func (r *Result) keepHearing(h *ruling.Hearing, earlier *saved.Progress) {
 	r.saved.Succeed(earlier)
 }
 
+// inDoubt returns the entries that some progress went without, and those of its own that the draft calls lost.
+// What it says of any later entry holds only if the sources still have just what it had of those.
+func (a *Auditor) inDoubt(p *saved.Progress) replay.Gaps {
+	spans := slices.Clone(p.Replay.Gaps)
+	for _, lost := range a.Draft.GiveUp.Entries {
+		if end := min(lost.End, p.Tree.Size); lost.First < end {
+			spans = append(spans, replay.Gap{First: lost.First, End: end})
+		}
+	}
+	return spans
+}
+
 // confirmHoles checks that the holes which a record would give up are the very ones that the replay went without.
-// Each gap of the earlier progress is tried again. The purpose decides how much else of its entries is.
+// Each gap of the earlier progress is tried again, and all that the draft gives up. The purpose decides how much else of its entries is.
 func (a *Auditor) confirmHoles(ctx context.Context, r *Result, earlier *saved.Progress) (err error) {
 	read, f := r.Log, r.Findings
 	if earlier == nil {
@@ -137,9 +151,9 @@ func (a *Auditor) confirmHoles(ctx context.Context, r *Result, earlier *saved.Pr
 	size, gaps := earlier.Tree.Size, earlier.Replay.Gaps
 	switch {
 	case a.Purpose.isTrustees():
-		f.ResumedRead, err = earlier.Read, read.ProbeGaps(ctx, gaps)
+		f.ResumedRead, err = earlier.Read, read.ProbeGaps(ctx, a.inDoubt(earlier))
 	case a.Purpose.isMonitors() || f.Trial:
-		f.ResumedRead, err = earlier.Read, read.Probe(ctx, size, gaps)
+		f.ResumedRead, err = earlier.Read, read.Probe(ctx, size, a.inDoubt(earlier))
 	case a.Purpose == InFull:
 		a.Log.Printf("checking that the sources still hold those %d entries", size)
 		err = read.ProveRest(ctx)

@@ -45,8 +45,9 @@ func (a *Auditor) shelf(base *trust.SignedBase) *trust.SignedBase {
 // shortTail is how many new entries are quicker to read than it is to hear of a newer base.
 const shortTail = 1 << 20
 
-// startsOf returns the places from which r's replay could begin, the best first. The ruling must be resolved.
-func (a *Auditor) startsOf(ctx context.Context, r *Result, drafted *trust.Record) (coldstart.Job, []coldstart.Start) {
+// starts returns the places from which the replay could begin, the best first. The ruling must be resolved.
+func (e *examination) starts(ctx context.Context) (coldstart.Job, []coldstart.Start) {
+	a, r, drafted := e.Auditor, e.r, e.drafted
 	if a.Bases == nil {
 		return coldstart.Job{}, []coldstart.Start{{}}
 	}
@@ -54,14 +55,11 @@ func (a *Auditor) startsOf(ctx context.Context, r *Result, drafted *trust.Record
 	unheard := r.Heard.Unheard(a.Chain.Current().Config.Mirrors)
 	a.Bases.AskLast(unheard)
 	job := coldstart.Job{
-		Chain: a.Chain, Head: r.Head.Tree, Ruling: r.Findings.Ruling, Reach: a.Draft.ReachBesidesRuling(),
-		Replayed: func(base *trust.SignedBase) uint64 { return a.replayed(r, base) },
-	}
-	if a.voidsEarlier != nil {
-		job.Reach = min(job.Reach, a.voidsEarlier.Index)
+		Chain: a.Chain, Head: r.Head.Tree, Ruling: r.Findings.Ruling, Reach: min(e.reach, a.Draft.ReachBesidesRuling()),
+		Replayed: func(base *trust.SignedBase) uint64 { return e.replayed(base) },
 	}
 	if drafted != nil {
-		job.Reach = a.Chain.Reach(drafted)
+		job.Reach = min(e.reach, a.Chain.Reach(drafted))
 		a.Bases.Add(drafted.Vouches)
 	}
 	starts := job.Starts(a.Bases.Word())
@@ -77,7 +75,8 @@ func (a *Auditor) startsOf(ctx context.Context, r *Result, drafted *trust.Record
 }
 
 // replayed is coldstart.Job.Replayed. It reads only headers, so the progress may yet prove to be of no use.
-func (a *Auditor) replayed(r *Result, base *trust.SignedBase) (most uint64) {
+func (e *examination) replayed(base *trust.SignedBase) (most uint64) {
+	a, r := e.Auditor, e.r
 	dir, reach, end := saved.Folder(a.Dir, a.shelf(base)), r.Findings.Ruling.Reach(), a.progressEnd(base)
 	for _, p := range append(saved.PeekAll(dir), a.heldOn(base)) {
 		if p == nil || p.Tree.Size >= end || p.Tree.Size <= most {
@@ -111,31 +110,32 @@ func (a *Auditor) heldOn(base *trust.SignedBase) *saved.Progress {
 }
 
 // open returns the first of some starts that can be had. Entry 0, which is among them, always can.
-func (a *Auditor) open(ctx context.Context, r *Result, job coldstart.Job, starts []coldstart.Start, keepWaypoints bool) (*start, error) {
+func (e *examination) open(ctx context.Context, job coldstart.Job, starts []coldstart.Start) (*start, error) {
 	for ; ; coldstart.Rank(starts) {
 		next := &starts[0]
-		s := a.resumeOn(r, next.Base, keepWaypoints)
-		if a.resumeAtStopover(ctx, r, s); s.earlier == nil && next.Replayed > 0 { // Another may now be better.
+		s := e.resumeOn(next.Base)
+		if e.resumeAtStopover(ctx, e.r, s); s.earlier == nil && next.Replayed > 0 { // Another may now be better.
 			next.Replayed = 0
 			continue
 		}
 		if s.base == nil {
 			return s, nil
 		}
-		err := a.restOnBase(ctx, r, job, s)
+		err := e.restOnBase(ctx, job, s)
 		if err == nil {
 			return s, nil
 		}
 		if errors.Is(err, coldstart.ErrCutOff) || ctx.Err() != nil {
 			return nil, fmt.Errorf("fetching the base at entry %d: %w. Run again to go on with it, or give --from-start", s.base.Size, cmp.Or(ctx.Err(), err))
 		}
-		a.Log.Printf("WARNING: going further back than the base at entry %d, since %v", s.base.Size, err)
+		e.Log.Printf("WARNING: going further back than the base at entry %d, since %v", s.base.Size, err)
 		starts = starts[1:]
 	}
 }
 
 // restOnBase gives s its base as a waypoint, and as the progress if it has no other.
-func (a *Auditor) restOnBase(ctx context.Context, r *Result, job coldstart.Job, s *start) error {
+func (e *examination) restOnBase(ctx context.Context, job coldstart.Job, s *start) error {
+	a, r := e.Auditor, e.r
 	b, err := a.Bases.Describe(ctx, s.base.BaseID)
 	if err == nil {
 		err = job.Check(r.input, b)
@@ -146,7 +146,7 @@ func (a *Auditor) restOnBase(ctx context.Context, r *Result, job coldstart.Job, 
 	w := &baseWaypoint{ctx: ctx, base: b, finder: a.Bases, records: bases.RecordsOf(a.Chain, nil), input: r.input, entries: r.Log}
 	s.waypoints = w
 	// If the ruling reaches into the progress, the base is needed again. It is fetched now, while another can still be chosen.
-	if s.earlier != nil && a.replayed(r, s.base) > 0 {
+	if s.earlier != nil && e.replayed(s.base) > 0 {
 		return nil
 	}
 	a.Log.Printf("starting from the base at entry %d, for which %s vouched", b.Tree.Size, strings.Join(s.base.Signers, ", "))

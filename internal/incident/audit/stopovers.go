@@ -58,7 +58,7 @@ func (a *Auditor) resumeAtStopover(ctx context.Context, r *Result, s *start) {
 		spared = s.earlier.Tree.Size
 	}
 	stop, second := s.kept.LastStopover(spared, func(p *saved.Progress) bool {
-		return p.Tree.Size < a.progressEnd(s.base) && p.Replay.Fits(r.input, r.Findings.Ruling) && r.Log.StillLacks(ctx, p.Tree.Size, p.Replay.Gaps)
+		return p.Tree.Size < a.progressEnd(s.base) && p.Replay.Fits(r.input, r.Findings.Ruling) && r.Log.StillLacks(ctx, p.Tree.Size, p.Replay.Gaps, a.inDoubt(p))
 	})
 	if stop == nil {
 		return

@@ -100,15 +100,29 @@ func (c *Check) vouched(draft rules.Ruling, end uint64) []trust.SignedBase {
 func (c *Check) due() (sizes []uint64) {
 	wanted := c.vouched(rules.Ruling{}, c.End)
 	if c.InUse != nil && !slices.ContainsFunc(wanted, c.isUnlike) {
-		usable := c.vouched(*c.InUse, c.End)
-		wanted = usable[max(0, len(usable)-1):]
+		wanted = c.vouched(*c.InUse, c.End)
+		for len(wanted) > 0 && !c.hasRoot(wanted[len(wanted)-1]) {
+			wanted = wanted[:len(wanted)-1]
+		}
+		wanted = wanted[max(0, len(wanted)-1):]
 	}
 	for _, b := range wanted {
-		if c.noteOn(b.BaseID) == nil {
+		if c.noteOn(b.BaseID) == nil && c.hasRoot(b) {
 			sizes = append(sizes, b.Size)
 		}
 	}
 	return slices.Compact(sizes)
+}
+
+// hasRoot is false for a base among lost entries. No replay can make that, and no trustee can start from it.
+func (c *Check) hasRoot(b trust.SignedBase) bool {
+	_, known := c.Head.RootAt(b.Size)
+	return known
+}
+
+// Uncompared returns the vouched bases that no replay has been compared with.
+func (c *Check) Uncompared() []trust.SignedBase {
+	return slices.DeleteFunc(c.Finder.Word().Vouched(rules.Ruling{}), func(b trust.SignedBase) bool { return c.noteOn(b.BaseID) != nil })
 }
 
 func (c *Check) isUnlike(b trust.SignedBase) bool {
@@ -165,8 +179,9 @@ func (c *Check) Outcome(ctx context.Context) (outcome findings.Bases) {
 		}
 		if n.ID == b.BaseID {
 			outcome.True++
+			outcome.Proven = append(outcome.Proven, b.BaseID)
 		} else if why := c.faultOf(ctx, b.BaseID, n); why != "" {
-			outcome.False = append(outcome.False, findings.FalseBase{SignedBase: b, Want: n.ID.Digest, Why: why})
+			outcome.False = append(outcome.False, findings.FalseBase{SignedBase: b, Want: n.ID.Digest, Why: why, After: outcome.FalseBefore(b.Size)})
 		}
 	}
 	outcome.Uncompared -= outcome.True + len(outcome.False)

@@ -12,6 +12,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -36,6 +37,8 @@ type Plan struct {
 	Vouches []*trust.Vouch `json:"vouches,omitempty"`
 	// Readers is the digest of the cosigners who were found to read version 3, or zero.
 	Readers trust.Hash `json:"readers,omitzero"`
+	// Proven are the bases that this run's audit has found true, if it has had one.
+	Proven []trust.BaseID `json:"-"`
 }
 
 // gatherPatience is the longest that a fence waits for the mirrors' vouches.
@@ -68,6 +71,20 @@ func (p *Plan) vouched(chain *trust.Chain) (ids []trust.BaseID) {
 // CheckDrop refuses to drop a base that is not vouched.
 func (p *Plan) CheckDrop(chain *trust.Chain) error { return p.Drop.check(p.vouched(chain)) }
 
+// dropped returns what picks the bases that Drop names, and every longer one that is not Proven.
+// A vouch does not say where its signers started, so honest trustees may have carried what is false into those.
+func (p *Plan) dropped(chain *trust.Chain) func(trust.BaseID) bool {
+	shortest := uint64(math.MaxUint64)
+	for _, b := range p.vouched(chain) {
+		if p.Drop.names(b) {
+			shortest = min(shortest, b.Size)
+		}
+	}
+	return func(b trust.BaseID) bool {
+		return p.Drop.names(b) || b.Size > shortest && !slices.Contains(p.Proven, b)
+	}
+}
+
 // DropsAny reports whether the operator has named any vouched base.
 func (p *Plan) DropsAny(chain *trust.Chain) bool {
 	return slices.ContainsFunc(p.vouched(chain), p.Drop.names)
@@ -75,13 +92,15 @@ func (p *Plan) DropsAny(chain *trust.Chain) bool {
 
 // WantsChangeover reports whether the record after the chain's newest would gain by being its first of version 3.
 func (p *Plan) WantsChangeover(chain *trust.Chain) bool {
-	isKept := func(b trust.BaseID) bool { return !p.Drop.names(b) }
+	isDropped := p.dropped(chain)
+	isKept := func(b trust.BaseID) bool { return !isDropped(b) }
 	return chain.Current().Record.Version() < 3 && (p.NewestRecord || slices.ContainsFunc(p.vouched(chain), isKept))
 }
 
 // Version is that of the record which the plan leads to, as far as is known before the fence. No base after reach can be listed.
 func (p *Plan) Version(chain *trust.Chain, next *trust.Config, reach uint64) int {
-	isListed := func(b trust.BaseID) bool { return !p.Drop.names(b) && b.Size <= reach }
+	isDropped := p.dropped(chain)
+	isListed := func(b trust.BaseID) bool { return !isDropped(b) && b.Size <= reach }
 	if p.HasReaders(next) && (p.NewestRecord || slices.ContainsFunc(p.vouched(chain), isListed)) {
 		return 3
 	}
@@ -121,7 +140,8 @@ func digestOfCosigners(c *trust.Config) trust.Hash {
 // version 2. The draft has its head, config, ruling and holes. unfit, unless nil, picks bases that must not be listed.
 func (p *Plan) Fill(chain *trust.Chain, r *trust.Record, head trust.Hashes, unfit func(trust.BaseID) bool) error {
 	r.V2, r.Edge, r.Vouches = true, nil, chain.GoodVouches(p.Vouches)
-	isRejected := func(b trust.BaseID) bool { return p.Drop.names(b) || unfit != nil && unfit(b) }
+	isDropped := p.dropped(chain)
+	isRejected := func(b trust.BaseID) bool { return isDropped(b) || unfit != nil && unfit(b) }
 	r.Bases = thin(slices.DeleteFunc(chain.BasesFor(r), func(b trust.SignedBase) bool { return isRejected(b.BaseID) }))
 	changesOver := p.HasReaders(&r.Config) && (p.NewestRecord || len(r.Bases) > 0)
 	if changesOver || chain.Current().Record.Version() >= 3 {

@@ -24,14 +24,15 @@ func TestARecordIsOfVersion3OnlyForAGainAndWithReaders(t *testing.T) {
 		edit           func(*trust.Record)
 		version, bases int
 	}{
-		"no sitting":        {Plan{Readers: readers}, nil, 2, 0},
-		"a sitting":         {Plan{Readers: readers, Vouches: vouches}, nil, 3, 2},
-		"old cosigners":     {Plan{Vouches: vouches}, nil, 2, 0},
-		"asked for":         {Plan{Readers: readers, NewestRecord: true}, nil, 3, 0},
-		"one is dropped":    {Plan{Readers: readers, Vouches: vouches, Drop: Drop{tt.Base(20).Digest.String()}}, nil, 3, 1},
-		"all are dropped":   {Plan{Readers: readers, Vouches: vouches, Drop: Drop{dropAll}}, nil, 2, 0},
-		"all are reached":   {Plan{Readers: readers, Vouches: vouches}, func(r *trust.Record) { r.Ruling.Void = []rules.Void{{Index: 3}} }, 2, 0},
-		"an unasked roster": {Plan{Readers: readers, Vouches: vouches}, func(r *trust.Record) { r.Config.Mirrors = tt.Group("other", 1, 1) }, 2, 0},
+		"no sitting":           {Plan{Readers: readers}, nil, 2, 0},
+		"a sitting":            {Plan{Readers: readers, Vouches: vouches}, nil, 3, 2},
+		"old cosigners":        {Plan{Vouches: vouches}, nil, 2, 0},
+		"asked for":            {Plan{Readers: readers, NewestRecord: true}, nil, 3, 0},
+		"one is dropped":       {Plan{Readers: readers, Vouches: vouches, Drop: Drop{tt.Base(20).Digest.String()}}, nil, 3, 1},
+		"one with a later one": {Plan{Readers: readers, Vouches: vouches, Drop: Drop{tt.Base(10).Digest.String()}, NewestRecord: true}, nil, 3, 0},
+		"all are dropped":      {Plan{Readers: readers, Vouches: vouches, Drop: Drop{dropAll}}, nil, 2, 0},
+		"all are reached":      {Plan{Readers: readers, Vouches: vouches}, func(r *trust.Record) { r.Ruling.Void = []rules.Void{{Index: 3}} }, 2, 0},
+		"an unasked roster":    {Plan{Readers: readers, Vouches: vouches}, func(r *trust.Record) { r.Config.Mirrors = tt.Group("other", 1, 1) }, 2, 0},
 	} {
 		r := tt.Recovery(chain.Current(), log.Tree(30))
 		if c.edit != nil {

@@ -14,9 +14,14 @@ type Doubt struct {
 	Seal uint64 `json:"seal,omitempty"`
 	// TooLarge says that a scan left those seals unchecked, for want of memory.
 	TooLarge bool `json:"too_large,omitempty"`
+	// Lost says that entries before the change are lost, which has the same effect.
+	Lost bool `json:"lost,omitempty"`
 }
 
 func (d *Doubt) String() string {
+	if d.Lost {
+		return "they may have relied on an entry that is lost"
+	}
 	if d.TooLarge {
 		return "the seals before this change are not checked, since voided changes make their states too large for the audit's memory"
 	}
@@ -33,7 +38,7 @@ func (c Case) Doubt(change *findings.Change) *Doubt {
 		return nil
 	}
 	if seal, may := c.MayRestOnFalseSeal(c.chain(), change.Index, change.Fault); may {
-		return &Doubt{Seal: seal, TooLarge: seal == 0 && c.SealsTooLargeAt(change.Index)}
+		return &Doubt{Seal: seal, TooLarge: seal == 0 && c.SealsTooLargeAt(change.Index), Lost: c.FollowsLoss(change.Index)}
 	}
 	return nil
 }

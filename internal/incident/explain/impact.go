@@ -272,7 +272,7 @@ func (im *Impact) Sentences() []string {
 	sentences := []string{fmt.Sprintf("Undone: %s, %s by the trustees' ruling alone, and %s that relied on those.",
 		Plural(im.Proven, "proven forgery"), Plural(im.Judged, "change"), Plural(im.Dependent, "later change"))}
 	if im.InDoubt > 0 {
-		sentences = append(sentences, fmt.Sprintf("Also undone: %s that may have rested on a false seal, and whose signers may be honest.", Plural(im.InDoubt, "properly signed change")))
+		sentences = append(sentences, fmt.Sprintf("Also undone: %s that may have rested on a false seal or a lost entry, and whose signers may be honest.", Plural(im.InDoubt, "properly signed change")))
 	}
 	for _, part := range []struct {
 		words   string

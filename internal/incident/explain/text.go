@@ -292,7 +292,7 @@ func (p Printer) NamedKeys(keys []*NamedKey) {
 			p.printf("; signed %s, the first at entry %d %s", Plural(k.Causes, "root cause"), k.First.Index, During(p.When(k.First)))
 		}
 		if k.InDoubt > 0 {
-			p.printf("; signed %s that may have rested on a false seal, which is no sign of theft", Plural(k.InDoubt, "change"))
+			p.printf("; signed %s that may have rested on a false seal or a lost entry, which is no sign of theft", Plural(k.InDoubt, "change"))
 		}
 		p.printf("\n")
 	})

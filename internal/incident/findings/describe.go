@@ -53,6 +53,9 @@ func (f *Findings) AddReplay(r *replay.Result, recovered uint64) {
 	f.HeadStateRoot = r.State.Root()
 	f.QuarantineRoot = r.Ledger.Root()
 	f.Quarantined = r.Ledger.Len()
+	if lost := FirstNewGap(r.Gaps, f.Lost); lost < r.Size {
+		f.FirstLost = &lost
+	}
 	var reviewing sync.WaitGroup
 	reviewing.Go(func() { f.listReview(r) })
 	f.list(r.Ledger, recovered)

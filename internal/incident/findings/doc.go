@@ -30,6 +30,7 @@
 //     `silent`, the reason for each missing answer
 //   - `sources`: See below
 //   - `missing`: Spans that were witnessed and are in no source
+//   - `first_lost`: The first entry that the replay went without, and that no earlier recovery gave up
 //   - `refusal`: If a recovery is refused: `cause`, `reason` and `way_on`. As they apply: `mirrors` to wait for;
 //     `cuts`, each `{size, root, marked}`, with `at_risk`; `give_up` for holes; `conflict`.
 //   - `closed`: The audited epoch is fenced, and no node showed the next. A recovery does not count its own fence.
@@ -38,7 +39,7 @@
 //     who vouched for it in `epoch`. `sources` and `unwitnessed` then say nothing of nodes, and `review` begins
 //     there.
 //   - `bases`: In anybody else's, how many vouched bases are `true` and `uncompared`, and the `false` ones, each
-//     as `base`, with the digest that the log gives in `want`, and `why`
+//     as `base`, with the digest that the log gives in `want`, `why`, and `after`, the size of a shorter false one
 //   - `resumed`: How many entries an earlier run had checked, or else the size of `base`
 //   - `resumed_read`: When the oldest of those were last read from a source. It is absent if this run read them
 //     all again.
@@ -72,6 +73,7 @@
 //   - `with_former_custodian`: How many parties to verdicts need `custodian bind` again
 //   - `reviewable`: How many changes stand on the registrar's word, such as enrolments and allocations, or are
 //     among those
+//   - `reviewable_before_base`: How many more lie before `base`
 //   - `unlisted_review`: How many of those `review` leaves out. The file `review.jsonl` beside the findings then
 //     has them all, oldest first, as one change a line.
 //   - `documents_restored`, `documents_missing`, `documents_unread`: Counts. A document is missing only if every

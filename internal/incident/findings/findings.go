@@ -132,7 +132,9 @@ type Summary struct {
 	// Missing is the witnessed entries that are in no source, other than those
 	// that an earlier recovery gave up.
 	Missing []stitch.Span `json:"missing,omitempty"`
-	Refusal *Refusal      `json:"refusal,omitempty"`
+	// FirstLost is the first entry that the replay went without, whether it is Missing or a drafted record gives it up.
+	FirstLost *uint64  `json:"first_lost,omitempty"`
+	Refusal   *Refusal `json:"refusal,omitempty"`
 
 	// Closed says that the audit found its epoch fenced, and no node showed the next.
 	Closed bool `json:"closed,omitempty"`
@@ -183,6 +185,8 @@ type Summary struct {
 	LackingKeys uint64 `json:"lacking_keys,omitempty"`
 	// Reviewable counts all that Review would list if it had no limit.
 	Reviewable uint64 `json:"reviewable"`
+	// ReviewableBeforeBase counts those that lie before Base, which knows only their number.
+	ReviewableBeforeBase uint64 `json:"reviewable_before_base,omitempty"`
 	// UnlistedReview counts those that are only in ReviewFile.
 	UnlistedReview uint64 `json:"unlisted_review,omitempty"`
 	// MoreUnwitnessed is set if Unwitnessed was cut short.

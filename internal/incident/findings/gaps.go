@@ -26,6 +26,9 @@ func (f *Findings) FirstMissing() uint64 {
 	return f.Missing[0].First
 }
 
+// FollowsLoss reports whether the change at index may have relied on an entry that is newly lost.
+func (f *Findings) FollowsLoss(index uint64) bool { return f.FirstLost != nil && *f.FirstLost < index }
+
 // FirstNewGap returns the first entry that a replay went without and the replicas had,
 // since no earlier recovery gave it up. It is beyond any index if there is none.
 func FirstNewGap(gaps replay.Gaps, givenUp []trust.Hole) uint64 {

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/trust"
 )
 
 // The findings list about so many of the registrar's actions, within so many bytes, and
@@ -115,6 +116,12 @@ func (f *Findings) listReview(r *replay.Result) {
 			registrars[item.Code()] += item.weight()
 		}
 	}
+	if r.Origin != (trust.BaseID{}) {
+		f.ReviewableBeforeBase = r.Reviewable
+		for range r.Review() {
+			f.ReviewableBeforeBase--
+		}
+	}
 	shareOf := func(weights map[entry.Code]int) int {
 		return fairLimit(slices.Collect(maps.Values(weights)), maxReviewBytes)
 	}
@@ -145,6 +152,11 @@ func (f *Findings) listReview(r *replay.Result) {
 	if f.UnlistedReview > 0 {
 		f.toReview = r
 	}
+}
+
+// OnRegistrarsWord counts the changes that stand on it, from entry 0 on.
+func (s *Summary) OnRegistrarsWord() uint64 {
+	return s.ReviewableBeforeBase + s.Reviewable - s.LackingKeys
 }
 
 func (f *Findings) writeLackingKeys(w io.Writer) {

@@ -84,7 +84,7 @@ func EntriesIn(stretches []rules.Stretch) (count uint64) {
 }
 
 // MayRestOnFalseSeal reports whether a change with this fault had the authority of its parties, and
-// failed only for want of something that a false seal before it may have shown. It returns the
+// failed only for want of something that a false seal or a lost entry before it may have given. It returns the
 // first such seal, or 0 if the seals there were not checked. chain is what Chain returns.
 func (f *Findings) MayRestOnFalseSeal(chain *trust.Chain, index uint64, fault rules.Fault) (seal uint64, may bool) {
 	if !fault.LacksState() {
@@ -103,6 +103,9 @@ func (f *Findings) MayRestOnFalseSeal(chain *trust.Chain, index uint64, fault ru
 	}
 	if seal := f.FirstFalseSeal(since); seal != 0 && seal < index {
 		return seal, true
+	}
+	if f.FollowsLoss(index) { // The replicas' state was true, but the replay cannot come to it.
+		return 0, true
 	}
 	// An intruder can choose where the check stops, so a true last seal says nothing of those after that.
 	isLeft := slices.ContainsFunc(f.Seals.Left, func(s rules.Stretch) bool { return s.Contains(index) })

@@ -205,7 +205,7 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 	if f.OutdatedRules != "" {
 		fmt.Fprintf(w, "Rules:       %s\n", f.OutdatedRules)
 	}
-	fmt.Fprintf(w, "To review:   %d changes stand on the registrar's word\n", f.Reviewable-f.LackingKeys)
+	fmt.Fprintf(w, "To review:   %d changes stand on the registrar's word\n", f.OnRegistrarsWord())
 	f.writeLackingKeys(w)
 	if f.UnlistedReview > 0 {
 		fmt.Fprintf(w, "             the findings leave out %d of them; the file %s has them all\n", f.UnlistedReview, workdir.ReviewFile)

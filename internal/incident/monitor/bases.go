@@ -97,7 +97,10 @@ func (s *supplier) supply(ctx context.Context, r *audit.Result) {
 	if r == nil || r.Replay == nil || len(r.Holes) > 0 {
 		return
 	}
-	needs.Wanted = slices.DeleteFunc(needs.Wanted, func(id trust.BaseID) bool { return id.Size > r.Replay.Size })
+	needs.Wanted = slices.DeleteFunc(needs.Wanted, func(id trust.BaseID) bool {
+		_, hasRoot := r.Head.Tree.RootAt(min(id.Size, r.Replay.Size)) // One among lost entries would keep the others from being made.
+		return id.Size > r.Replay.Size || !hasRoot
+	})
 	if len(needs.Wanted) == 0 {
 		return
 	}

@@ -17,18 +17,26 @@ import (
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"
+	"meridian.example/cadastre/trust"
 )
 
-// Recompute replays copies of the log and checks that both roots in a verified certificate follow from it. It returns
-// the number of changes replayed. It goes on from an audit in dir, unless that is "", and saves nothing there. pool may be nil.
-func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificate.Verified, sources provenlog.Sources, log *progress.Log) (uint64, error) {
+// Recomputed says what the replay behind a true certificate covered.
+type Recomputed struct {
+	Changes uint64
+	// Uncompared are the vouched bases that it could not show to be true or false.
+	Uncompared []trust.SignedBase
+}
+
+// Recompute replays copies of the log and checks that both roots in a verified certificate follow from it.
+// It goes on from an audit in dir, unless that is "", and saves nothing there. pool may be nil.
+func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificate.Verified, sources provenlog.Sources, log *progress.Log) (*Recomputed, error) {
 	if err := sources.Check(); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if dir != "" {
 		lock, err := durable.Lock(dir)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		defer func() { _ = lock.Close() }()
 		sources.OwnCopy = filepath.Join(dir, workdir.CopyDir)
@@ -38,10 +46,10 @@ func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificat
 	copies := sources.Open(ctx, v.Chain)
 	tree := copies.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
 	if tree == nil {
-		return 0, errors.Join(ctx.Err(), copies.OrUnread(fmt.Errorf("these copies do not hold the certificate's head of %d entries: add another with --log", record.Head.Size)))
+		return nil, errors.Join(ctx.Err(), copies.OrUnread(fmt.Errorf("these copies do not hold the certificate's head of %d entries: add another with --log", record.Head.Size)))
 	}
 	if bad := v.Chain.CheckUpkeeps(tree.RootAt); bad != nil {
-		return 0, fmt.Errorf("the certificate is WRONG, since it gives nothing up for this: %w", bad)
+		return nil, fmt.Errorf("the certificate is WRONG, since it gives nothing up for this: %w", bad)
 	}
 	read := provenlog.NewLog(tree, provenlog.Lost(v.Chain.Records(0)...))
 	read.Progress = log
@@ -52,10 +60,10 @@ func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificat
 	// The last record is the one being checked, so only the quarantine before it is taken as given.
 	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, input)
 	if lost, ok := errors.AsType[*provenlog.LostQuarantine](err); ok {
-		return 0, copies.OrUnread(fmt.Errorf("the certificate is NOT PROVEN, and may have let an old forgery back in: %w. Give that recovery's certificate with --certificate, or a mirror with --log", lost))
+		return nil, copies.OrUnread(fmt.Errorf("the certificate is NOT PROVEN, and may have let an old forgery back in: %w. Give that recovery's certificate with --certificate, or a mirror with --log", lost))
 	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	input.Size = tree.Size()
 	input.Epochs = v.Chain.Effects()
@@ -68,17 +76,17 @@ func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificat
 	options.Bases = compared.OnTheWay()
 	result, err := replay.Replay(ctx, input, options)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	if missing := provenlog.SpansOf(read.NewHoles()); len(missing) > 0 {
-		return 0, copies.OrUnread(fmt.Errorf("these copies lack %s: add another with --log", missing[0]))
+		return nil, copies.OrUnread(fmt.Errorf("these copies lack %s: add another with --log", missing[0]))
 	}
 	// A false base comes first, since it is how honest trustees could have signed wrong roots.
 	options.Fallback, options.From, options.Progress = options.From, result, nil
 	if err := errors.Join(refuseFalseBases(ctx, compared, copies, input, options), checkRoots(v, result, input)); err != nil {
-		return 0, err
+		return nil, err
 	}
-	return result.Changes, nil
+	return &Recomputed{Changes: result.Changes, Uncompared: compared.Uncompared()}, nil
 }
 
 func checkRoots(v *certificate.Verified, result *replay.Result, input replay.Log) error {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"strings"
 
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/baselist"
+	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/publishing"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/trust"
@@ -48,12 +50,26 @@ func (t *trial) planBases(ctx context.Context, next *trust.Config) error {
 		}
 		return t.asked.bases.Save(string(t.dir))
 	}
+	if t.wasProposedAsVersion2() {
+		return nil
+	}
 	if len(plan.Vouches) == 0 || plan.WantsChangeover(chain) && !plan.HasReaders(next) {
 		late := make(chan baselist.Plan, 1)
 		t.latePlan = late
 		go func() { late <- ask() }()
 	}
 	return nil
+}
+
+// wasProposedAsVersion2 reports whether the trustees signed the fence on the word that the record stays readable to earlier releases.
+// A cosigner that answers only now must not change that. A proposal that asks for the fence at once gives no such word.
+func (t *trial) wasProposedAsVersion2() bool {
+	order, _ := durable.Load(t.dir.path(FenceFile), trust.ParseFence) // without it, nothing was proposed
+	if order == nil || t.view.chain.Current().Record.Version() >= 3 {
+		return false
+	}
+	p, _ := board.ProposalIn(order)
+	return p != nil && !p.FenceAnyway && p.RecordVersion < 3
 }
 
 // listBases gives a draft its bases, and with them its version.
@@ -69,8 +85,9 @@ func (d *draftStep) listBases(result *examined, record *trust.Record) error {
 		d.log.Printf("WARNING: %v", err)
 	}
 	f := result.audit.Findings
+	d.asked.bases.Proven = f.Bases.Proven
 	return d.asked.bases.Fill(d.view.chain, record, result.audit.Head.Tree, func(b trust.BaseID) bool {
 		// From there on a cut may follow another branch than the one that the base is on.
-		return f.AtRisk != nil && b.Size > f.AtRisk.First || f.Bases.IsFalse(b)
+		return f.AtRisk != nil && b.Size > f.AtRisk.First || f.Bases.MayBeFalse(b)
 	})
 }

@@ -38,12 +38,14 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 		return withUnruled(findIrregular(h.Replay, since, timings), before(findIrregular(asLogged, since, timings), known), h.Replay)
 	}
 	all := list()
-	named := map[uint64]bool{}
+	named, kept := map[uint64]bool{}, map[uint64]bool{}
 	for _, index := range h.Draft.Keep {
-		named[index] = true
+		// A base does not carry every kind of irregular change, so only the operator's replay can tell whether an earlier entry is one.
+		if kept[index] = true; index >= f.BaseSize() {
+			named[index] = true
+		}
 	}
 	// What the ruling's own stretch excepts is kept too, whatever the flag says.
-	kept := maps.Clone(named)
 	if given := f.Ruling.VoidIrregular; given != nil {
 		for _, index := range given.Except {
 			kept[index] = true

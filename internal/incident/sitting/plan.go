@@ -2,6 +2,7 @@ package sitting
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -45,7 +46,13 @@ func sizesToCompute(chain *trust.Chain, known []*trust.Vouch, head uint64) []uin
 		}
 	}
 	slices.Sort(sizes)
-	return slices.Compact(sizes)
+	return slices.DeleteFunc(slices.Compact(sizes), func(size uint64) bool { return isAmongLost(chain, size) })
+}
+
+// isAmongLost reports whether a size lies inside entries that a recovery gave up. The log's root there is lost with them, so it has no base.
+func isAmongLost(chain *trust.Chain, size uint64) bool {
+	lost := bases.RecordsOf(chain, nil).Lost(math.MaxUint64)
+	return slices.ContainsFunc(lost, func(s rules.Stretch) bool { return s.First < size && size < s.End })
 }
 
 // sizesToHold returns the newest of the sizes whose pieces mirrors would keep. The monitor sends them the others.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/bases"
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/store/basestore/basetest"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
@@ -61,5 +62,19 @@ func TestAFirstSittingOnALongLogHoldsOnlyTheNewestBases(t *testing.T) {
 		if len(sizes) != 72 || len(held) != mostHeld || !slices.Equal(held[mostHeld-9:], sizes[72-9:]) {
 			t.Errorf("of %d bases it holds %v", len(sizes), held)
 		}
+	}
+}
+
+func TestNoBaseIsComputedAmongEntriesThatWereGivenUp(t *testing.T) {
+	chain := tt.Found(t, tt.Escrowing(4, 3))
+	const head = 3 * bases.Stride
+	r := tt.Recovery(chain.Current(), checkpoint.Tree{Size: head})
+	r.Lost = []trust.Hole{{First: bases.Stride - 2048, End: bases.Stride}, {First: bases.Stride, End: bases.Stride + 2048}}
+	chain = tt.Extend(t, chain, r)
+	known := []*trust.Vouch{
+		basetest.Vouch(chain, trust.BaseID{Size: bases.Stride + 5}, 3), basetest.Vouch(chain, trust.BaseID{Size: bases.Stride + 2048}, 4),
+	}
+	if got, want := sizesToCompute(chain, known, head+9), []uint64{bases.Stride + 2048, 2 * bases.Stride, head, head + 9}; !slices.Equal(got, want) {
+		t.Errorf("it computes %v, want %v", got, want)
 	}
 }

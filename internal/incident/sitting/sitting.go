@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/incident/audit"
@@ -35,6 +36,12 @@ func Sit(ctx context.Context, a *audit.Auditor, known []*trust.Vouch) (*Sitting,
 		return nil, err
 	}
 	sizes := sizesToCompute(a.Chain, known, s.Head.Tree.Size())
+	for _, b := range Known(a.Chain, known) {
+		if isAmongLost(a.Chain, b.Size) {
+			a.Log.Printf("WARNING: %s signed a base at entry %d, among the entries that a recovery gave up, so it is passed over. Unless they still have those, a key is stolen: ask them",
+				strings.Join(b.Signers, " and "), b.Size)
+		}
+	}
 	d, err := openDesk(a, a.Chain.Current().Record)
 	if err != nil {
 		return nil, err

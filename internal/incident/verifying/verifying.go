@@ -127,6 +127,8 @@ func ParseCertificate(file []byte) (*certificate.Certificate, error) {
 // A Replay is what came of recomputing a certificate's roots.
 type Replay struct {
 	Changes uint64
+	// Uncompared are the vouched bases that it did not compare with the log.
+	Uncompared []trust.SignedBase
 	// Resumed says that it went on from a directory's progress.
 	Resumed bool
 }
@@ -138,6 +140,9 @@ func OfCertificate(chain *trust.Chain, v *certificate.Verified, replay *Replay) 
 		notProven = append([]string{"That the verdicts and the state root follow from the log. To replay a copy of it, run cadastre verify with --log."}, notProven...)
 	} else {
 		proven = append(proven, fmt.Sprintf("Recomputed: replaying the log's %d changes, with every signature checked, gives the same verdicts and the same state root.", replay.Changes))
+		for _, b := range replay.Uncompared {
+			notProven = append(notProven, fmt.Sprintf("That the vouched base %.16s at entry %d is true. These copies do not give the log up to there.", b.Digest, b.Size))
+		}
 		if replay.Resumed {
 			notProven = append(notProven, "That the progress in --dir is true. It is believed, so it must be your own.")
 		}

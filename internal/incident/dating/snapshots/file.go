@@ -15,11 +15,12 @@ import (
 )
 
 // A witness's file is a header, its rows and a CRC-32. The rows' signatures were checked as they came,
-// and the directory is its owner's own, as the progress beside it is. A damaged file is fetched again.
+// and the directory is its owner's own, as the progress beside it is. A damaged file is fetched again,
+// and so is one of version 1, which may hide a gap among its rows.
 
 // header names the From with which the rows were asked for, unless that was 0.
 func (s *Set) header(first uint64) []byte {
-	header := "cadastre clock file v1 " + s.Chain.ID().String()
+	header := "cadastre clock file v2 " + s.Chain.ID().String()
 	if first > 0 {
 		header += " " + strconv.FormatUint(first, 10)
 	}

@@ -81,3 +81,22 @@ func TestATimeGivesTheSameIndexFromRecentRowsAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterStartLeavesNoGapAmongTheRows(t *testing.T) {
+	o, _ := longClocks(t)
+	whole := New(o).All(t.Context())
+	o.Dir = t.TempDir()
+	// An earlier run kept the rows of a shorter log.
+	early := New(o)
+	w := early.witnesses[0]
+	rows, err := o.Client.RowsBetween(t.Context(), w.from, o.Chain, 0, longLog/4)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.rows = rows
+	early.save()
+	New(o).Since(longLog / 4 * 3).All(t.Context())
+	if got, want := New(o).All(t.Context()).Around(longLog/2), whole.Around(longLog/2); !reflect.DeepEqual(got, want) {
+		t.Errorf("an entry between the two runs' rows is dated %v, want %v", got.Sure(), want.Sure())
+	}
+}

@@ -248,6 +248,9 @@ func (s *Set) fetch(ctx context.Context, w *snapshot) {
 	limited, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
 	rows, first := s.read(w.from)
+	if endOf(rows) < s.From {
+		rows = nil // A file's rows have no gap, or all entries in it would be dated by the row that follows it.
+	}
 	had := len(rows)
 	if had == 0 || first > s.From {
 		rows, first, had = s.withEarlier(limited, w.from, rows), s.From, 0
