@@ -22,6 +22,7 @@ const (
 	PathHistory     = "/v1/history"     // GET ?q=&before=&limit=&min=: a history.Page
 	PathExcerpt     = "/v1/excerpt"     // POST ?min=: all that concerns some holders or numbers, as docs/spec/answers.md specifies
 	PathSubmit      = "/v1/submit"      // POST a SubmitRequest: a SubmitReply
+	PathNextEpoch   = "/v1/next-epoch"  // POST a record that the replica lacks, or nothing: the newest epoch that it has heard of
 	PathEnquire     = "/v1/enquire"     // POST a SubmitRequest: a SubmitReply, and nothing is logged
 	PathDocument    = "/v1/document"    // POST a DocumentRequest: the document
 	PathStatus      = "/v1/status"      // GET: a Status

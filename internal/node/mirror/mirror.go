@@ -238,22 +238,12 @@ func (m *Mirror) Run(ctx context.Context) {
 	client := cosign.NewClient(m.config.Dial)
 	defer client.Close()
 	wg.Go(func() { cosigners.Remind(ctx, client, m.opened) })
+	wg.Go(func() { m.remindReplicas(ctx) })
 	if m.store.Relearn(ctx, client) == nil {
 		m.catchUpEpoch()
 		m.store.ReviewFloor(ctx, client)
 	}
 	wg.Wait()
-}
-
-// opened returns the records up to the epoch of the newest fully cosigned checkpoint here.
-func (m *Mirror) opened() *trust.Chain {
-	chain := m.store.Chain()
-	if note, err := checkpoint.Parse(m.archive.Checkpoint()); err == nil {
-		if e, err := chain.EpochOf(note.Origin); err == nil {
-			return chain.UpTo(e.Number)
-		}
-	}
-	return chain.UpTo(1)
 }
 
 // catchUpEpoch keeps the archive's records current between rounds.

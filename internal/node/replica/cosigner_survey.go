@@ -43,8 +43,6 @@ type surveyor struct {
 	log       *slog.Logger
 
 	sawRecovery atomic.Bool
-	// atMirrors is the longest chain that a mirror has shown, for the surveys that cannot wait for it again.
-	atMirrors atomic.Pointer[trust.Chain]
 }
 
 // shown is what the cosigners have been shown, by this replica or any other.
@@ -226,14 +224,12 @@ func (v *surveyor) chainAtMirrors(ctx context.Context, known *trust.Chain) (_ *t
 	})
 	poll.Wait(func() bool { return len(poll.Replies) >= mirrors.Quorum }, cosigners.Grace)
 	longest, chains := known, slices.Collect(maps.Values(poll.Replies))
-	if earlier := v.atMirrors.Load(); earlier != nil {
-		longer, _ := known.Salvage(earlier.Records(1)...) // the replica may have taken a rival record since
-		chains = append(chains, longer)
-	}
-	for _, chain := range chains {
+	// A survey may be unable to wait again for a mirror that has shown more, or know no URL of one that has called.
+	earlier, _ := known.Salvage(v.heardOf.Or(known).Records(1)...) // the replica may have taken a rival record since
+	for _, chain := range append(chains, earlier) {
 		if chain.Current().Number > longest.Current().Number {
 			longest = chain
-			v.atMirrors.Store(chain)
+			v.heardOf.Hear(chain)
 		}
 	}
 	return longest, len(poll.Replies) >= mirrors.Quorum

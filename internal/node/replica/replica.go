@@ -149,6 +149,7 @@ func (r *Replica) run(ctx context.Context) (err error) {
 		Holds:       r.holdsShown,
 		Alone:       r.readiness.isAlone,
 		NewestChain: r.newestChain,
+		HearOf:      r.heardOf.Hear,
 		BriefStatus: r.briefStatus,
 		SubmitSlack: r.submitSlack,
 	})

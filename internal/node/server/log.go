@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"github.com/valyala/fasthttp"
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -134,6 +135,35 @@ func (s *Server) status(ctx *fasthttp.RequestCtx) error {
 		status.Cosigned = v.Cosigned.UTC()
 	}
 	return writeJSON(ctx, status)
+}
+
+// nextEpoch lets the mirrors lead a restored replica to them. Every cosigner that it knows of may be gone.
+func (s *Server) nextEpoch(ctx *fasthttp.RequestCtx) (err error) {
+	if s.hearOf == nil {
+		return failure(api.CodeNotFound, "this node takes no records")
+	}
+	// A replica that gets checkpoints lacks no record, and reads no stranger's.
+	if ctx.Request.Header.ContentLength() != 0 && s.backend.Stalled() {
+		err = withBody(ctx, api.MaxRequest, func(body []byte) error { return onDisk(ctx, func() error { return s.takeRecord(body) }) })
+	}
+	if err == nil {
+		ctx.SetContentType(typeText)
+		ctx.SetBodyString(fmt.Sprintln(s.newestChain().Current().Number))
+	}
+	return err
+}
+
+func (s *Server) takeRecord(file []byte) error {
+	chain := s.newestChain()
+	bundle, err := chain.ParseBundle(file)
+	if err == nil {
+		chain, err = chain.Extend(bundle.Records...)
+	}
+	if err != nil {
+		return failure(api.CodeBadRequest, "the body is not the trustees' record of the next epoch: %v", err)
+	}
+	s.hearOf(chain)
+	return nil
 }
 
 // health tells a load balancer whether this replica answers reads.

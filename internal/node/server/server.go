@@ -47,6 +47,8 @@ type Config struct {
 	Alone func() bool
 	// NewestChain, if set, returns the longest chain that the node has heard of. A key that it retires reads no document.
 	NewestChain func() *trust.Chain
+	// HearOf, if set beside NewestChain, is given that chain with a further record, which anyone may have sent.
+	HearOf func(*trust.Chain)
 	// BriefStatus, if set, is the backend's Status without the cosigners.
 	BriefStatus func() api.Status
 	// SubmitSlack, if set, returns how much longer than the default of Limits.Submit a write may take just now.
@@ -69,6 +71,7 @@ type Server struct {
 	index       *logindex.Index
 	holds       func() []api.Hold
 	alone       func() bool         // or nil
+	hearOf      func(*trust.Chain)  // or nil
 	newestChain func() *trust.Chain // or nil
 	submitLimit func() time.Duration
 	brief       func() api.Status
@@ -106,6 +109,7 @@ func New(backend Backend, config Config) *Server {
 		index:       config.Index,
 		holds:       config.Holds,
 		alone:       config.Alone,
+		hearOf:      config.HearOf,
 		newestChain: config.NewestChain,
 		brief:       config.BriefStatus,
 		submitLimit: config.submitLimit,
@@ -134,6 +138,7 @@ func New(backend Backend, config Config) *Server {
 		api.PathExcerpt:     {fasthttp.MethodPost, s.excerpt},
 		api.PathRounds:      {fasthttp.MethodGet, s.rounds},
 		api.PathSubmit:      {fasthttp.MethodPost, s.submit},
+		api.PathNextEpoch:   {fasthttp.MethodPost, s.nextEpoch},
 		api.PathEnquire:     {fasthttp.MethodPost, s.enquire},
 		api.PathDocument:    {fasthttp.MethodPost, s.document},
 		api.PathStatus:      {fasthttp.MethodGet, s.status},
