@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/replica/health"
 	"meridian.example/cadastre/internal/node/witness/gate"
@@ -41,7 +42,8 @@ type readiness struct {
 func (r *readiness) serveOnceCurrent(ctx context.Context, newest *offer) {
 	// Replicas that start together cannot tell from each other that all their disks are old.
 	if newest == nil || newest.served == 0 {
-		r.awaitWitnessed(ctx)
+		// Readers get the informed peer's answers already, so to match those takes no long wait for silent cosigners.
+		r.awaitWitnessed(ctx, newest == nil || !newest.informed)
 	}
 	if r.unsure.Load() { // a peer may have started since, or have been slow
 		if o := r.surveyor.newest(ctx, nil); o != nil && (newest == nil || newest.number().Less(o.number())) {
@@ -70,7 +72,7 @@ func (r *readiness) serveOnceCurrent(ctx context.Context, newest *offer) {
 		if !r.unsure.Load() || !sleep.For(ctx, time.Second) {
 			return
 		}
-		r.awaitWitnessed(ctx)
+		r.awaitWitnessed(ctx, true)
 	}
 }
 
@@ -94,8 +96,16 @@ const notServing = "not serving yet, since this disk is old: start a mirror or a
 
 // awaitWitnessed returns once the replica has what the cosigners within reach have seen.
 // After currentPatience it also returns as soon as nothing shows that what it still lacks was saved.
-func (r *readiness) awaitWitnessed(ctx context.Context) {
-	s, quorum := r.surveyor.surveyPatiently(ctx, r.archive.Log)
+func (r *readiness) awaitWitnessed(ctx context.Context, patiently bool) {
+	var s *shown
+	var quorum bool
+	onDisk := r.savedSize()
+	if patiently {
+		s, quorum = r.surveyor.surveyPatiently(ctx, r.archive.Log)
+	} else {
+		s, quorum = r.surveyor.surveyReachable(ctx)
+		quorum = quorum && !s.sequelUnknown
+	}
 	defer r.unsure.Store(!quorum)
 	if s.saved > r.savedSize() {
 		r.stopServing()
@@ -130,10 +140,12 @@ func (r *readiness) awaitWitnessed(ctx context.Context) {
 		r.lookBack(patient, &known)
 		<-patient.Done()
 	}
-	for ctx.Err() == nil {
+	for began := time.Now(); ctx.Err() == nil; {
 		held := r.line.Load().base().size()
 		saved := max(known.saved, known.atMirrors, r.lackedHead(known.chain.Current().Record))
-		if saved <= held && !r.forgotRound(ctx, known.shown, held) {
+		// A mirror shows a note only with the next round, so an old disk that has caught up from one is still a round short.
+		isShort := saved > onDisk && known.quorumBeyond(held) && time.Since(began) < longestLimit
+		if saved <= held && !isShort && !r.forgotRound(ctx, known.shown, held) {
 			return
 		}
 		r.stopServing()
@@ -207,11 +219,20 @@ func (r *readiness) forgotRound(ctx context.Context, s *shown, held uint64) bool
 
 // quorumWithin reports whether a quorum of witnesses has cosigned nothing beyond size.
 func (s *shown) quorumWithin(size uint64) bool {
-	within := 0
+	return s.quorumAt(func(tree checkpoint.Tree) bool { return tree.Size <= size })
+}
+
+// quorumBeyond reports whether a quorum of witnesses has cosigned more than size, and no fence may have cut that off.
+func (s *shown) quorumBeyond(size uint64) bool {
+	return !s.fenced && s.quorumAt(func(tree checkpoint.Tree) bool { return tree.Size > size })
+}
+
+func (s *shown) quorumAt(suits func(checkpoint.Tree) bool) bool {
+	n := 0
 	for tree, witnesses := range s.cosigned {
-		if tree.Size <= size {
-			within += witnesses
+		if suits(tree) {
+			n += witnesses
 		}
 	}
-	return within >= s.chain.Current().Config.Witnesses.Quorum
+	return n >= s.chain.Current().Config.Witnesses.Quorum
 }

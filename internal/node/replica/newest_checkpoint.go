@@ -27,7 +27,7 @@ type claim struct {
 	Records []*trust.Record    `json:"records"`
 	// Serving means that the peer has made sure that it is not behind the witnesses.
 	Serving bool `json:"serving,omitempty"`
-	// Alone means that nothing has shown the peer, since its start, how old its disk is.
+	// Alone means that the peer answers no RDAP or WHOIS from this checkpoint, since its disk may be old.
 	Alone bool `json:"alone,omitempty"`
 }
 
@@ -67,7 +67,7 @@ func (r *readiness) serveNewest(w http.ResponseWriter, req *http.Request) {
 	var held trust.Hash
 	_, _ = io.ReadFull(req.Body, held[:]) // a short one is no record's
 	// These go before the checkpoint is read, so that they are of one no older.
-	vouches, alone := r.health().Vouches, r.isAlone()
+	vouches, alone := r.health().Vouches, r.isAlone() || !r.serving.Load()
 	known := r.known.Load()
 	c := known.claim()
 	c.Serving, c.Alone = vouches, alone

@@ -3,6 +3,7 @@ package replica
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -50,6 +51,34 @@ func TestOldDiskGoesByTheMirrorWhenNoWitnessAnswers(t *testing.T) {
 	g.holdsBack(saved)
 	g.silence("w1", "w2", "w3", "w4")
 	g.hold(saved)
+}
+
+func TestOldDiskThatHasCaughtUpFromAMirrorAwaitsTheRoundThatAQuorumCosigned(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	var last savedChange
+	g.rollBack(func() {
+		g.save(0, g.fresh())
+		last = g.save(0, g.fresh())
+		g.awaitWitnesses()
+		g.silence("mirror") // or the next renewal would show it the note
+	})
+	// The mirror gives all that it has, and the leader cannot yet save the last round again.
+	g.intercept.Store(new(func(name string, req *http.Request) bool { return name != "mirror" || req.Method == http.MethodGet }))
+	var warnings atomic.Int32
+	g.onLog.Store(new(func(message string) {
+		if message == notServing {
+			warnings.Add(1)
+		}
+	}))
+	g.start(0)
+	g.eventually("it serves, or goes on waiting", func() bool { return warnings.Load() > 1 || g.at(0).View() != nil })
+	if v := g.at(0).View(); v != nil && v.Tree.N <= last.index {
+		t.Fatalf("it answers at size %d, before saved entry %d", v.Tree.N, last.index)
+	}
+	g.silence()
+	g.hold(last)
 }
 
 func TestOldDiskGoesByFewerWitnessesThanAQuorum(t *testing.T) {
@@ -150,6 +179,40 @@ func TestHungWitnessesDoNotHoldUpADiskThatHasTheOpenRound(t *testing.T) {
 		t.Error("it waited out the witnesses, though the mirror has nothing that its disk lacks")
 	}
 	g.silence()
+}
+
+// restartAmongHungCosigners restarts the last replica once its peers have stopped vouching. It reports
+// whether that replica answers reads before it has waited out the cosigners.
+func (g *registry) restartAmongHungCosigners() bool {
+	g.hold(g.save(0, g.fresh()))
+	last := len(g.running) - 1
+	g.stop(last)
+	g.intercept.Store(new(func(_ string, req *http.Request) bool {
+		peek(req) // or the server would not notice that the caller has gone
+		return sleep.For(req.Context(), time.Hour)
+	}))
+	defer g.silence()
+	for i := range last {
+		g.eventually("no peer vouches", g.at(i).isQuiet)
+	}
+	g.start(last)
+	r := g.at(last)
+	g.eventually("it serves, or has waited", func() bool { return r.View() != nil || time.Since(r.started) > longestLimit })
+	return r.View() != nil
+}
+
+func TestHungCosignersDoNotHoldUpAReplicaWhosePeersStillServe(t *testing.T) {
+	testenv.Slow(t)
+	if !newRegistry(t, 3).restartAmongHungCosigners() {
+		t.Error("it waits out the cosigners, though it has all that its peers serve")
+	}
+}
+
+func TestKnownIssueHungCosignersHoldUpReadsWhenEveryReplicaRestarts(t *testing.T) {
+	testenv.Slow(t)
+	if !newRegistry(t, 1).restartAmongHungCosigners() {
+		t.Skipf("known issue: it answers no proven lookup for over %s", longestLimit)
+	}
 }
 
 func TestOldDiskThatCannotTellIsNotCompleteAndAnswersNoRDAPOrWHOIS(t *testing.T) {
