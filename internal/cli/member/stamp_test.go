@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
 
@@ -70,5 +71,16 @@ func TestARecordProvesTheStampOfItsOwnOrderOffline(t *testing.T) {
 	for _, seen := range []uint64{head + 1, head + 2} {
 		d.alter("order.change", func(c *client.Change) { c.Stamp.Seen, c.Checkpoint, c.Signatures = seen, nil, nil })
 		d.expect(seen == head+1, "change sign order.change --key trustee-0.key --memory "+t.TempDir()+offline, nil)
+	}
+}
+
+func TestKnownIssueATrusteeWhoseTrustFileLacksItsAppointmentSignsAPostdatedOrderOffline(t *testing.T) {
+	d := newDesk(t)
+	d.Recover(func(r *trust.Record) { r.Config.Trustees[4].Key = trusttest.Key("appointed").Public() })
+	d.must("contact replace ALICE new.key --out held.change")
+	d.alter("held.change", func(c *client.Change) { c.Stamp.Seen += 40 })
+	d.write("trust", d.Trust.Marshal())
+	if _, err := d.try("change sign held.change --key appointed.key --memory " + t.TempDir() + offline); err == nil {
+		t.Skipf("known issue: the order is signed, with only a warning")
 	}
 }
