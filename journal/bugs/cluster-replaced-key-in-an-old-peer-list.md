@@ -22,4 +22,6 @@ Two more ways were weighed for 0.15.0:
 - The record could name the replicas' keys. A replacement would then need the trustees, and a stolen replica's key would stay in until they had met.
 - A replica could refuse to start on a key that was replaced before the recovery, and so ask. It would know of that only from the disks and the list that the intruder controlled. So it misses the third history, and lets the intruder stop the recovered replicas in the second.
 
-**Test.** `TestOnlyThePeerListDecidesWhereNoReplacementCanBeKnown`.
+**Test.** `TestOnlyThePeerListDecidesOnANewDiskWithNobodyToAsk`.
+
+**Later.** The first history [was fixed](core-replaced-replica-key-counts-again.md), by shutting both keys out. The third remains.

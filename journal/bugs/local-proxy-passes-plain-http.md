@@ -13,3 +13,5 @@ Demanding `--tls-proxy 127.0.0.1` only has the operator assert what the node sti
 Only the caller knows. Cadastre's own clients and nodes refuse to send or ask for a document over `http://` to another machine, so it takes another program to meet this.
 
 **Test.** `TestAProxyThatReportsPlainHTTPPassesNoDocument`.
+
+**Still open.** A second look found no way round the argument above. `TestKnownIssueALocalProxyThatReportsNoSchemePassesDocumentsInPlainHTTP` shows it.

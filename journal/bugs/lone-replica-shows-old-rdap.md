@@ -11,3 +11,5 @@
 **What remains.** Replicas that all start on old disks, and reach only each other, still serve them. Refusing there too would end RDAP and WHOIS for any restart while the mirrors and witnesses are out of reach.
 
 **Test.** `TestOldDiskThatCannotTellIsNotCompleteAndAnswersNoRDAPOrWHOIS`, `TestAReplicaThatIsAloneGivesNoUnprovenAnswer`.
+
+**Later.** What remained [was fixed](core-old-replicas-show-old-whois-together.md), at that cost.

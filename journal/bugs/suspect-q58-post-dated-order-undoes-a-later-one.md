@@ -15,3 +15,5 @@
 **Not taken.** Comparing the stamp with the draft's checkpoint unverified, since the drafter writes both.
 
 **Left.** Offline, with a trust file that lacks the change's context or the trustee's appointment, the command still only says that it cannot check.
+
+**Later.** A trustee whom the trust file names is now refused. One that was appointed since is still only warned, since nothing offline tells its key from a member's. To refuse every unproven stamp would stop each member who signs offline with an older trust file. A draft that carried the records since the founding would allow that, and needs a new format. `TestKnownIssueATrusteeWhoseTrustFileLacksItsAppointmentSignsAPostdatedOrderOffline` shows it.

@@ -13,3 +13,5 @@
 **Test.** `TestARestoredDirectoryShowsNoNonceAgain`, seen failing.
 
 **Cost.** One download of the documents after an upgrade, a copy or a restart. The directory gains `documents.tokens.origin`.
+
+**Later.** The tokens were cut in f58371c9, so an audit keeps no nonce that a rollback could bring back.

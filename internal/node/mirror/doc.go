@@ -98,7 +98,8 @@
 //   - 428: Call `/add-cosigned`: documents were spared on the word of a checkpoint that the log lacks.
 //   - 429: Too much is arriving at once. Unsigned bodies share 128 MiB, as do each key's signed ones, and unread
 //     replies. Addresses and the log key take turns at costly calls. Idle connections cannot keep an upload out.
-//   - 503: It has just started, or is still fetching what its seed lacked.
+//   - 503: It has just started, or is still fetching what its seed lacked. After a start every signed call gets
+//     this until a quorum of witnesses has answered, since its key may have been retired meanwhile.
 //   - 507: The epoch has left 64 dead branches here, and a damaged chunk needs another. Audit them, and move them
 //     out of `branches/`. From `/add-documents`: 2 GiB of documents have come without their entries since the
 //     mirror started or the epoch opened. Suspect the log key, and audit.
