@@ -44,6 +44,8 @@ func TestAChangeoverLeavesEnoughWitnessesToAnswerTheNextFence(t *testing.T) {
 }
 
 func TestKnownIssueOneFrozenMirrorHoldsUpTheFirstRecordOfVersion3(t *testing.T) {
+	var behind []string
+	var took time.Duration
 	synctest.Test(t, func(t *testing.T) {
 		config := trusttest.Founding(8, 5, 3).Config
 		call := func(g trust.Group) *RollGroup {
@@ -55,8 +57,10 @@ func TestKnownIssueOneFrozenMirrorHoldsUpTheFirstRecordOfVersion3(t *testing.T) 
 			})}
 		}
 		roll, start := Roll{Witnesses: call(config.Witnesses), Mirrors: call(config.Mirrors)}, time.Now()
-		if behind := roll.NotKnowing(trust.LinesV3, RollPatience); behind != nil || time.Since(start) >= RollPatience {
-			t.Skipf("known issue: after %v the record is held back by %v, so a recovery drops its bases, and an upkeep refuses", time.Since(start), behind)
-		}
+		behind = roll.NotKnowing(trust.LinesV3, RollPatience)
+		took = time.Since(start)
 	})
+	if behind != nil || took >= RollPatience {
+		t.Skipf("known issue: after %v the record is held back by %v, so a recovery drops its bases, and an upkeep refuses", took, behind)
+	}
 }
