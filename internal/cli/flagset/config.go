@@ -58,10 +58,12 @@ func ReadConfig(flags *pflag.FlagSet, path string) error {
 		if seen[name] = true; given[name] {
 			return nil
 		}
-		if err := checkLiteral(name, value); err != nil {
+		takes, _ := pflag.UnquoteUsage(f)
+		isPath := (takes == "file" || takes == "directory") && !strings.Contains(value, "://")
+		if err := checkLiteral(name, value, isPath); err != nil {
 			return err
 		}
-		if takes, _ := pflag.UnquoteUsage(f); (takes == "file" || takes == "directory") && !filepath.IsAbs(value) && !strings.Contains(value, "://") {
+		if isPath && !filepath.IsAbs(value) {
 			value = filepath.Join(filepath.Dir(path), value)
 		}
 		return flags.Set(name, value)
@@ -70,8 +72,9 @@ func ReadConfig(flags *pflag.FlagSet, path string) error {
 
 // checkLiteral refuses the syntax of shells and of other formats. As part of a path,
 // it would start a server on a new, empty directory.
-func checkLiteral(name, value string) error {
-	if strings.IndexAny(value, `="'“‘~$`) == 0 || strings.HasSuffix(value, ` \`) || strings.HasSuffix(value, ";") || strings.Contains(value, " --") {
+func checkLiteral(name, value string, isPath bool) error {
+	foreign := strings.IndexAny(value, `="'“‘~$`) == 0 || strings.HasSuffix(value, `\`) || strings.HasSuffix(value, ";") || strings.Contains(value, " --")
+	if foreign || isPath && strings.ContainsAny(value, "$;\"“”`") {
 		return fmt.Errorf("%s would be %.80q, letter for letter: write one setting on a line, with no quotes, =, ;, ~ or variable. A path that is really so named can be given as a flag", name, value)
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 // A check does not wait for slow nodes, but hears them out while it replays and while the trustee reads.
 func untilRival(ctx context.Context, a *audit.Auditor, record *trust.Record) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	if a.Closed && a.Chain.Current().Number == record.Epoch-1 {
+	if a.Chain.Current().Number == record.Epoch-1 {
 		epoch, digest := record.Epoch, record.Digest()
 		end := attendance.WatchForEnd(ctx, a.Client, a.Chain, true, a.SourceURLs())
 		go func() {

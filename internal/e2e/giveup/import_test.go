@@ -52,6 +52,8 @@ func TestNoRefusalOffersToGiveUpAPartOfTheImport(t *testing.T) {
 	if f := site.Must(findings.Read(s.AuditDir)); f.Quarantined < 200 {
 		t.Errorf("the refusal says that the rest of the import falls, and only %d entries do", f.Quarantined)
 	}
+	away := testenv.RefusingURL(t)
+	s.Expect(s.Recover(2, append(flags, "--source", away)...).Refusal.WayOn, "were not read", away, "!give_up")
 	s.Recover(0, append(flags, "--source", s.Replicas[0].Seed)...)
 	if f := site.Must(findings.Read(s.AuditDir)); f.Quarantined+len(f.Missing) > 0 {
 		t.Errorf("with the founding's seed, %d are quarantined and %v missing", f.Quarantined, f.Missing)

@@ -74,3 +74,38 @@ func TestACheckWithNoRecordInHandWaitsForTheOnlyWitnessThatKnowsTheNewestEpoch(t
 		}
 	}
 }
+
+func TestACheckThatWaitedSinceBeforeTheFenceSignsNoRival(t *testing.T) {
+	t.Parallel()
+	s := site.FoundSmall(t)
+	drafted, signed := filepath.Join(s.AuditDir, "record"), filepath.Join(t.TempDir(), "signed")
+	check := s.Command("trustee", "check", drafted, "--wait", "--trust", s.Trust, "--dir", t.TempDir(), "--key", s.Keys.Trustees[3], "--out", signed)
+	keyboard, screen := must(check.StdinPipe()), bufio.NewReader(must(check.StderrPipe()))
+	s.Check(check.Start())
+	var shown string
+	readUntil := func(words string) {
+		for err := error(nil); err == nil && !strings.Contains(shown, words); {
+			var more byte
+			more, err = screen.ReadByte()
+			shown += string(more)
+		}
+	}
+	readUntil("ready")
+
+	args := []string{"recover", "--trust", s.Trust, "--dir", s.AuditDir, "--log-key", s.NewLogKey, "--pool-key", s.NewPoolKey}
+	s.Text(args...)
+	for _, key := range s.Keys.Trustees[:3] {
+		s.JSON(0, "trustee", "sign", filepath.Join(s.AuditDir, "fence"), "--trust", s.Trust, "--key", key, "--yes")
+	}
+	s.Text(args...)
+	readUntil("Type yes to sign")
+	s.NewAttempt("rival")
+	s.Recover(0)
+
+	defer time.AfterFunc(3*time.Minute, func() { _, _ = keyboard.Write([]byte("yes\n")) }).Stop()
+	readUntil(trust.ErrOtherRecord.Error())
+	err := check.Wait()
+	if _, absent := os.Stat(signed); err == nil || absent == nil || !strings.Contains(shown, trust.ErrOtherRecord.Error()) {
+		t.Errorf("the check ended with %v:\n%s", err, shown)
+	}
+}

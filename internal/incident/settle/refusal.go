@@ -228,7 +228,7 @@ func (q *Search) holeInImport(tree *stitch.Tree, missing []stitch.Span) (_ stitc
 
 // withholdGiveUp takes the offer of a ruling or a cut out of a refusal while a source is unread.
 func (q *Search) withholdGiveUp(r *findings.Refusal, c *provenlog.Copies) {
-	if unread := c.Unread(); len(unread) > 0 && (r.GiveUp != nil || r.Cuts != nil) {
+	if unread := c.Unread(); len(unread) > 0 && (r.GiveUp != nil || r.Cuts != nil || r.Cause == findings.MissingEntries) {
 		r.GiveUp, r.Cuts, r.WayOn = nil, nil, q.adviceOnReplicas()+ReadFirst(unread)
 	}
 }

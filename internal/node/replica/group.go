@@ -2,9 +2,11 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"iter"
 	"maps"
+	"slices"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
@@ -148,6 +150,21 @@ func (m *admitter) savepoint() (undo func()) {
 		m.txn = before.Begin()
 		d.entries, d.documents, d.bytes, d.largest = d.entries[:entries], d.documents[:documents], bytes, largest
 		maps.DeleteFunc(d.changes, func(_ entry.ID, index uint64) bool { return index >= m.sealed.size()+uint64(entries) })
+	}
+}
+
+// recheckGroups looks again for the refused changes of each group of which another is saved. Each
+// was sought in the log by itself, and this replica may have caught up between two of those looks.
+func (f *changeFinder) recheckGroups(ctx context.Context, batch []server.Submission, decisions []decision) {
+	for first, end := range groupsIn(batch) {
+		if !slices.ContainsFunc(decisions[first:end], func(d decision) bool { return d.Outcome == api.Saved }) {
+			continue
+		}
+		for i := first; i < end; i++ {
+			if d := decisions[i]; d.Outcome == api.Refused && d.Retry {
+				decisions[i] = f.unlessSaved(ctx, f.submitted(batch[i].Change), d)
+			}
+		}
 	}
 }
 

@@ -242,3 +242,16 @@ func TestASavedChangeStopsNoGroupAfterARestart(t *testing.T) {
 	g.save(0, g.fresh())
 	g.saveAll(inGroup(1, saved, g.fresh()))
 }
+
+func TestAReplicaThatCatchesUpInMidReplyCallsAWholeGroupSaved(t *testing.T) {
+	g := newRegistry(t, 1)
+	batch := inGroup(1, g.fresh(), g.fresh())
+	g.saveAll(batch)
+	r := g.at(0)
+	decisions := []decision{undone(errNoLeader), r.finder.unlessSaved(t.Context(), r.finder.submitted(batch[1].Change), undone(errNoLeader))}
+	for i, result := range r.conclude(t.Context(), time.Now(), batch, decisions, make([]lead.Doubt, len(batch))) {
+		if result.Outcome != api.Saved {
+			t.Errorf("change %d is %s: %s", i, result.Outcome, result.Reason)
+		}
+	}
+}

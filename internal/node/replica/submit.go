@@ -105,6 +105,7 @@ func (u *submitter) Enquire(ctx context.Context, batch []server.Submission) []se
 // conclude turns the leaders' decisions into what this replica can prove.
 func (u *submitter) conclude(ctx context.Context, began time.Time, batch []server.Submission, decisions []decision, doubts []lead.Doubt) []server.Result {
 	catchUp := sync.OnceValue(func() error { return u.finder.reachWitnessed(ctx) })
+	u.finder.recheckGroups(ctx, batch, decisions)
 	for i, d := range decisions {
 		if d.Outcome == api.Saved && !u.reach(ctx, ctx, d.Index+1) {
 			d = inDoubt(errors.New("the leader has saved the change, but this replica cannot prove it yet"))
