@@ -230,3 +230,18 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [An attack on the mirrors' excerpts, before 0.18.0](attack-excerpts-0.18.md)
 - [An hour at the peak](an-hour-at-the-peak.md)
 - [Attacking the saved round trips](attacking-the-saved-round-trips.md)
+
+## Ending causes
+
+- [Asking the rules about keys](asking-the-rules-about-keys.md)
+- [Deciding by every verdict](every-verdict.md)
+- [Where an examination starts](examination-bounds.md)
+- [A fence that lapses (a design, not built)](lapsing-fence.md)
+- [What a recovery can lose of old entries, looked at again](old-entries-again.md)
+- [One predicate for overtaking](one-overtaking.md)
+- [One resolver for typed names](one-resolver.md)
+- [One trial before the fence](preflight.md)
+- [What a replica's health goes by](replica-health.md)
+- [Rewinds: recovering from a backup that is older than the latest record](rewinds.md)
+- [A ruling is what people decided](rulings-as-decided.md)
+- [Whose keys count at a node](whose-keys-count.md)

@@ -7,6 +7,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 |---|---|
 | [256-checkpoints-still-force-a-round](256-checkpoints-still-force-a-round.md) | After 256 checkpoints, a round that no witness signed was again the only choice |
 | [a-notices-draft-is-said-to-have-chosen-none](a-notices-draft-is-said-to-have-chosen-none.md) | A notice's draft of a sale was said to have chosen to drop no assignment |
+| [a-numeric-handle-is-taken-for-an-as-number](a-numeric-handle-is-taken-for-an-as-number.md) | A numeric handle was taken for an AS number in silence |
 | [a-slow-watch-fetches-its-chunks-twice](a-slow-watch-fetches-its-chunks-twice.md) | A watch on a slow link fetched much of the log twice |
 | [a-starved-node-fails-the-test-of-faulty-ones](a-starved-node-fails-the-test-of-faulty-ones.md) | The test of faulty nodes failed on a starved machine |
 | [absent-extent-gets-a-give-up](absent-extent-gets-a-give-up.md) | A proxy's 404 for one path got a saved round offered for giving up |
@@ -34,6 +35,17 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [bare-digits-make-two-members](bare-digits-make-two-members.md) | `1 234`, or `1,234` alone, was read as AS1 and AS234 |
 | [bind-restores-a-demoted-key](bind-restores-a-demoted-key.md) | Binding a list again gave a demoted key every role |
 | [bind-restores-a-removed-key](bind-restores-a-removed-key.md) | Binding a list again gave a removed key every role |
+| [board-attend-leaves-at-the-second-incident](board-attend-leaves-at-the-second-incident.md) | Called to a second incident, `attend` said "Your part is done" |
+| [board-attend-loops-over-a-hole-and-a-void](board-attend-loops-over-a-hole-and-a-void.md) | With a hole and `"irregular": "void"`, `attend` retried for ever |
+| [board-base-calls-a-sound-ruling-refused](board-base-calls-a-sound-ruling-refused.md) | From a base, `attend` said that `recover` would refuse a ruling which it takes |
+| [board-base-silences-the-no-ruling-warning](board-base-silences-the-no-ruling-warning.md) | After a sitting, trustees were not warned that a record has no ruling |
+| [board-empty-give-up-makes-a-proposal-unreadable](board-empty-give-up-makes-a-proposal-unreadable.md) | A ruling with an empty list made a proposal that no trustee could read |
+| [board-fence-screen-misses-what-a-hole-undoes](board-fence-screen-misses-what-a-hole-undoes.md) | Before the fence, a trustee read "Nothing is undone" of a recovery that took a buyer's block away |
+| [board-five-sittings-hang-on-one-key](board-five-sittings-hang-on-one-key.md) | "Have every trustee sit" left every base with a bare quorum |
+| [board-many-member-keys-strand-the-signatures](board-many-member-keys-strand-the-signatures.md) | With new keys for over 320 members, the trustees' signatures never reached the commander |
+| [board-many-witnesses-keep-trustees-from-ready](board-many-witnesses-keep-trustees-from-ready.md) | With about 550 cosignatures on a checkpoint, no trustee could say that it was ready |
+| [board-recover-says-nothing-is-stopped](board-recover-says-nothing-is-stopped.md) | In an epoch that was fenced already, `recover` said "Nothing is stopped yet" |
+| [board-status-says-writes-are-stopped](board-status-says-writes-are-stopped.md) | `incident status` said that writes were stopped while changes were still saved |
 | [bogus-abandoned-line-passes-unsaved-round](bogus-abandoned-line-passes-unsaved-round.md) | One made-up `abandoned` line got an unsaved round past `trustee check` |
 | [branch-a-hole-lets-an-unsaved-branch-be-cut-at](branch-a-hole-lets-an-unsaved-branch-be-cut-at.md) | A branch in a hole was offered as a cut |
 | [brim-stored-documents-take-the-logs-room](brim-stored-documents-take-the-logs-room.md) | With no mirrors, nearly full replicas stay out of Raft after an erasure and a restart |
@@ -113,6 +125,15 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [client-wide-verdict-blocks-history](client-wide-verdict-blocks-history.md) | One partly applied change made unrelated histories unreadable |
 | [client-withdraw-believes-a-history](client-withdraw-believes-a-history.md) | A replica that hid a sale got status 0 for withdrawing it |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
+| [clients-export-goes-back-behind-its-last-run](clients-export-goes-back-behind-its-last-run.md) | `export` went back behind its own last run |
+| [clients-record-create-overwrites-another-customer](clients-record-create-overwrites-another-customer.md) | `record create` replaced another customer's values |
+| [clients-rerun-after-an-unrelated-change-undoes-a-colleague](clients-rerun-after-an-unrelated-change-undoes-a-colleague.md) | A rerun after any saved change undid a colleague's |
+| [clients-sync-publishes-a-withdrawn-row](clients-sync-publishes-a-withdrawn-row.md) | `record sync` published a row that had been taken out of the file |
+| [clients-verify-passes-a-whois-answer-with-blanked-lines](clients-verify-passes-a-whois-answer-with-blanked-lines.md) | `verify` passed a WHOIS answer whose lines a terminal hid |
+| [clients2-settling-exits-0-for-an-overwritten-change](clients2-settling-exits-0-for-an-overwritten-change.md) | Two ways to settle a change hid that it had been written over |
+| [clients2-sync-forgets-a-step-that-is-still-saved](clients2-sync-forgets-a-step-that-is-still-saved.md) | `record sync` forgot a step that was then saved |
+| [clients2-undo-of-an-unknown-change-says-nothing-is-there](clients2-undo-of-an-unknown-change-says-nothing-is-there.md) | Undoing a change of unknown outcome said that nothing was there |
+| [clients2-upgrade-step-strands-a-utf16-locked-key](clients2-upgrade-step-strands-a-utf16-locked-key.md) | The advice for a passphrase in UTF-16 locked its owner out |
 | [clock-auditors-slow-clock-passes-a-lapsed-sale](clock-auditors-slow-clock-passes-a-lapsed-sale.md) | An audit on a machine with a slow clock passed a lapsed sale |
 | [clock-export-and-reconcile-go-behind-a-receipt](clock-export-and-reconcile-go-behind-a-receipt.md) | `reconcile` and `export` went behind a checkpoint that their memory had |
 | [clock-follower-stops-reads-without-witnesses](clock-follower-stops-reads-without-witnesses.md) | Without witnesses, a follower stopped answering after a restart, a pause or a step of its clock |
@@ -173,8 +194,10 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [core-new-mirrors-drop-fed-documents](core-new-mirrors-drop-fed-documents.md) | New mirrors threw away documents that a recovery fed them |
 | [core-newer-seed-on-a-full-disk-exits](core-newer-seed-on-a-full-disk-exits.md) | A replica on a full disk exited if its seed was newer |
 | [core-old-address-beats-signed-url](core-old-address-beats-signed-url.md) | An old unsigned address hid the URL that an upkeep signed, and writes stopped |
+| [core-old-replicas-show-old-whois-together](core-old-replicas-show-old-whois-together.md) | Replicas that all started on old disks undid a saved edit in WHOIS and RDAP |
 | [core-one-thin-link-holds-a-catch-up](core-one-thin-link-holds-a-catch-up.md) | One thin link held a returning replica, and writes with it |
 | [core-refused-for-a-rival-that-is-lost](core-refused-for-a-rival-that-is-lost.md) | A valid change was refused because of a sale that was never logged |
+| [core-replaced-replica-key-counts-again](core-replaced-replica-key-counts-again.md) | A replaced replica's key voted again after a recovery |
 | [core-replica-panics-as-its-log-reloads](core-replica-panics-as-its-log-reloads.md) | A replica panicked just after its disk was well again |
 | [core-restart-saves-a-lapsed-sale](core-restart-saves-a-lapsed-sale.md) | A sale that lapsed while the replicas were down was saved when they returned |
 | [core-saved-order-refused-under-old-leader](core-saved-order-refused-under-old-leader.md) | In a rolling upgrade, a saved order was later refused for its own fault |
@@ -182,12 +205,21 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [core-slow-mirror-disk-refuses-most-writes](core-slow-mirror-disk-refuses-most-writes.md) | With a slow disk in the quorum, the leader refused half of all changes |
 | [core-slow-mirror-syncs-stop-writes](core-slow-mirror-syncs-stop-writes.md) | With syncs of 6 s at two mirrors, no round was saved |
 | [core-slow-tls-mirrors-never-repair](core-slow-tls-mirrors-never-repair.md) | A copy behind a slow TLS handshake was never reached |
+| [core-slow-witness-clock-makes-replicas-say-stalled](core-slow-witness-clock-makes-replicas-say-stalled.md) | One witness's slow clock made every idle replica say `stalled` |
 | [core-stalled-round-saves-a-lapsed-sale](core-stalled-round-saves-a-lapsed-sale.md) | A sale that lapsed while a round waited for cosigners was saved as they returned |
 | [core-steps-starve-old-mirrors](core-steps-starve-old-mirrors.md) | A mirror of 0.4.0 was fed only the first step of a package's documents |
 | [core-stock-and-offline-block-recovery](core-stock-and-offline-block-recovery.md) | With 6 stock witnesses and 12 offline, a recovery stopped writes and could not finish (partly open) |
+| [core-stock-witnesses-block-a-recovery](core-stock-witnesses-block-a-recovery.md) | With 6 stock witnesses and 12 others offline, writes went on and no recovery could stop them |
 | [core-tls-move-leaves-mirrors-old-peers](core-tls-move-leaves-mirrors-old-peers.md) | The move to TLS left the first mirrors with `http://` peers |
 | [core-two-stale-mirrors-hide-the-far-one](core-two-stale-mirrors-hide-the-far-one.md) | Two stale mirrors that answered first hid the one that had the log |
 | [core-unlogged-order-saved-after-rotation](core-unlogged-order-saved-after-rotation.md) | After a trustee was replaced, an order that was never logged was called saved |
+| [core-unsent-fence-stops-writes-later](core-unsent-fence-stops-writes-later.md) | One honest signature on an abandoned fence lets two stolen keys stop writes months later (open) |
+| [core-upkeep-past-32-mib-stops-writes-for-good](core-upkeep-past-32-mib-stops-writes-for-good.md) | An upkeep that took the epochs' records past 32 MiB stopped writes for good |
+| [core2-catch-up-parts-a-resent-groups-answer](core2-catch-up-parts-a-resent-groups-answer.md) | A replica that caught up in mid-reply called half a saved group refused |
+| [core2-restart-parts-a-group-with-a-saved-change](core2-restart-parts-a-group-with-a-saved-change.md) | After a restart, a saved change stopped its group |
+| [core2-restarted-replica-is-silent-while-cosigners-hang](core2-restarted-replica-is-silent-while-cosigners-hang.md) | A replica that restarted among hung cosigners answered no read for over 30 s (partly open) |
+| [core2-restore-after-retired-cosigners-never-finds-the-registry](core2-restore-after-retired-cosigners-never-finds-the-registry.md) | Restored replicas never found the registry once upkeeps had retired every cosigner that they knew |
+| [core2-two-groups-merge-over-a-gap](core2-two-groups-merge-over-a-gap.md) | Two groups with one number joined over a gap |
 | [cores-decide-what-is-revived](cores-decide-what-is-revived.md) | The number of cores decided whether the replay without the ruling was given up |
 | [cosigner-audit-calls-a-hole-damage](cosigner-audit-calls-a-hole-damage.md) | After a `give_up`, every audit called sound copies damaged |
 | [cosigner-far-witness-never-rejoins](cosigner-far-witness-never-rejoins.md) | A far witness that restarted cosigned nothing while members kept writing |
@@ -419,6 +451,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [fresh-junk-fails-every-check](fresh-junk-fails-every-check.md) | After a flood, a mirror that showed fresh junk failed every `trustee check` |
 | [frozen-cosigner-lengthens-the-stop](frozen-cosigner-lengthens-the-stop.md) | One frozen cosigner added 20 to 45 s to a recovery's stop of writes |
+| [frozen-mirror-holds-up-the-changeover](frozen-mirror-holds-up-the-changeover.md) | One frozen mirror holds up the first record of version 3 |
 | [frozen-worker-test-hangs](frozen-worker-test-hangs.md) | A frozen worker was not always reported as having stopped answering |
 | [full-disk-offers-give-up](full-disk-offers-give-up.md) | A full disk became a refusal that offered to give entries up |
 | [full-newcomers-pass-the-roll-call](full-newcomers-pass-the-roll-call.md) | An upkeep's roll call counted new cosigners whose disks took no write |
@@ -553,7 +586,10 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
 | [lead-enrolment-above-its-contacts](lead-enrolment-above-its-contacts.md) | The leader saved an enrolment whose threshold nobody could meet |
 | [lead-history-misses-a-fork](lead-history-misses-a-fork.md) | `history` took a fork of the same size for a bad proof |
+| [lead-new-registry-loses-its-bases](lead-new-registry-loses-its-bases.md) | A new registry lost its bases at its first recovery if four witnesses were down |
+| [lead-one-bit-in-a-backups-tail-forces-a-cut](lead-one-bit-in-a-backups-tail-forces-a-cut.md) | One flipped bit in a backup's tail forced a cut |
 | [lead-pack-not-read-past-damage](lead-pack-not-read-past-damage.md) | Damage hid every later document of a pack, and the node then deleted them |
+| [lead-recover-replaces-a-foundings-seed](lead-recover-replaces-a-foundings-seed.md) | `recover --dir` replaced a founding's seed |
 | [lead-replace-keeps-a-forged-claim](lead-replace-keeps-a-forged-claim.md) | After `contact replace`, a theft by the removed key was classed as dependent |
 | [lead-rerun-ignores-a-changed-file](lead-rerun-ignores-a-changed-file.md) | A command whose file could not be used reported the earlier change as its own |
 | [lead-review-list-keeps-whole-changes](lead-review-list-keeps-whole-changes.md) | Valid changes by a registrar's key cost an audit four times their size in memory |
@@ -586,6 +622,17 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [liar-makes-a-follower-fetch-the-last-chunk](liar-makes-a-follower-fetch-the-last-chunk.md) | A lying mirror made each turn fetch the last chunk twice |
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
 | [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
+| [listed-attend-never-returns-to-a-passed-over-draft](listed-attend-never-returns-to-a-passed-over-draft.md) | `attend` waited for ever on a dead commander's draft |
+| [listed-bare-phone-number-is-published](listed-bare-phone-number-is-published.md) | A phone number in three groups was published with no consent |
+| [listed-cut-leaves-early-receipts-undecided](listed-cut-leaves-early-receipts-undecided.md) | After a cut, `verify --certificate` could not say that an early receipt stands |
+| [listed-dropped-base-lives-on-in-the-next](listed-dropped-base-lives-on-in-the-next.md) | `--drop-base` left the later bases that honest trustees had derived from the false one |
+| [listed-monitor-is-silent-when-every-mirror-loses-entries](listed-monitor-is-silent-when-every-mirror-loses-entries.md) | The monitor stayed silent while every mirror said that it had lost entries |
+| [listed-recovery-drops-an-edit-inside-a-keys-range](listed-recovery-drops-an-edit-inside-a-keys-range.md) | A recovery took a key's edit role, and its saved edits |
+| [listed-report-omits-a-route-that-is-not-restored](listed-report-omits-a-route-that-is-not-restored.md) | Nothing said that a thief's removal of a route was not undone |
+| [listed-retired-trustees-hide-a-sale-after-a-recovery](listed-retired-trustees-hide-a-sale-after-a-recovery.md) | Retired trustees' false base hid a sale from `watch` after a recovery |
+| [listed-untold-cosigners-keep-a-replica-in-the-old-epoch](listed-untold-cosigners-keep-a-replica-in-the-old-epoch.md) | Dropped cosigners that missed an upkeep kept a restored replica in the closed epoch |
+| [listed-upkeep-after-the-backup-empties-the-registry](listed-upkeep-after-the-backup-empties-the-registry.md) | An upkeep after the last backup made a recovery give up that whole backup |
+| [listed-version-2-record-leaves-no-cut](listed-version-2-record-leaves-no-cut.md) | After an ordinary upkeep, no recovery could finish from an earlier backup |
 | [load-binds-a-key-that-was-ruled-stolen](load-binds-a-key-that-was-ruled-stolen.md) | `bench serve` could not run after a ruling on one of its keys |
 | [local-proxy-passes-plain-http](local-proxy-passes-plain-http.md) | A proxy on the node's machine could forward documents in plain HTTP |
 | [lone-mirror-costs-a-saved-chunk](lone-mirror-costs-a-saved-chunk.md) | One mirror made a recovery lose a chunk of saved entries |
@@ -658,6 +705,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [offline-review-shows-a-moved-name](offline-review-shows-a-moved-name.md) | An offline review showed an imported name as a party's handle |
 | [old-audit-turns-left-seals-into-lost](old-audit-turns-left-seals-into-lost.md) | An audit by 0.6.0 turned `left` seals into lost ones |
 | [old-batch-gets-no-answer](old-batch-gets-no-answer.md) | A batch of old changes, sent again, got no answer |
+| [old-disk-answers-a-round-short](old-disk-answers-a-round-short.md) | An old disk that had caught up from a mirror answered while it was a round short |
 | [old-disk-serves-below-an-upkeeps-head](old-disk-serves-below-an-upkeeps-head.md) | An old disk served reads from below an upkeep's head |
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
 | [old-draft-keeps-no-unsaved-end](old-draft-keeps-no-unsaved-end.md) | A draft of 0.6.0 never got a copy of its head's end |
@@ -715,6 +763,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [operator-without-room-downloads-in-the-stop](operator-without-room-downloads-in-the-stop.md) | An operator with no room downloaded the log while writes were stopped |
 | [ops-audit-during-refusal-hides-incident](ops-audit-during-refusal-hides-incident.md) | An audit while the opening was refused left the finished recovery without its findings |
 | [ops-audit-overwrites-state-before-loss](ops-audit-overwrites-state-before-loss.md) | An audit after a loss saved over the state that tells whose numbers moved |
+| [ops-backup-of-a-closed-epoch-exits-0](ops-backup-of-a-closed-epoch-exits-0.md) | `backup` exited 0 for a copy from before the latest recovery |
 | [ops-backup-signs-for-dropped-url](ops-backup-signs-for-dropped-url.md) | `backup` signed requests for a URL that the trust file had dropped |
 | [ops-checked-backup-restores-nothing](ops-checked-backup-restores-nothing.md) | `backup check` passed a backup from which no replica would start |
 | [ops-declined-record-stays-in-ledger](ops-declined-record-stays-in-ledger.md) | A record that a trustee's agent declined stayed in the ledger |
@@ -725,6 +774,9 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [ops-failed-resume-undoes-confirmed-pause](ops-failed-resume-undoes-confirmed-pause.md) | A resume that had failed was carried out later, and undid a confirmed pause |
 | [ops-forged-erasure-hides-a-lost-document](ops-forged-erasure-hides-a-lost-document.md) | A forged erasure after an audit's head hid a lost document |
 | [ops-full-disk-serves-erased-document](ops-full-disk-serves-erased-document.md) | A replica with a full disk served and kept an erased document |
+| [ops-full-mirror-keeps-serving-stolen-keys](ops-full-mirror-keeps-serving-stolen-keys.md) | A mirror with a full disk served documents to keys that a recovery had retired |
+| [ops-full-replica-misses-the-fence-and-the-recovery](ops-full-replica-misses-the-fence-and-the-recovery.md) | A replica with a full disk never heard of a fence or a recovery |
+| [ops-full-replica-says-writes-are-ok](ops-full-replica-says-writes-are-ok.md) | Replicas with full disks said that writes were ok |
 | [ops-given-up-entries-make-seal-false](ops-given-up-entries-make-seal-false.md) | Given-up entries made the final findings call a true seal false |
 | [ops-given-up-entry-revives-a-forgery](ops-given-up-entry-revives-a-forgery.md) | Giving up the entry that removed a key made that key's forgery valid |
 | [ops-interrupted-recover-fences-old-epoch](ops-interrupted-recover-fences-old-epoch.md) | After Ctrl-C, or a run without the network, the same `recover` was refused for good |
@@ -737,9 +789,12 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [ops-monitor-outage-becomes-alarm](ops-monitor-outage-becomes-alarm.md) | A short loss of the link to the mirrors made the monitor accuse an honest registry |
 | [ops-new-mirrors-drop-data-a-thief-erased](ops-new-mirrors-drop-data-a-thief-erased.md) | New mirrors called their archives complete without the personal data that a thief had erased |
 | [ops-newer-seed-is-ignored](ops-newer-seed-is-ignored.md) | The manual's remedy for an old disk, a newer `--seed`, did nothing |
+| [ops-no-alert-for-a-monitor-that-keeps-failing](ops-no-alert-for-a-monitor-that-keeps-failing.md) | No alert fired for a monitor that failed in every first audit |
+| [ops-no-alert-for-a-replica-stuck-on-a-full-disk](ops-no-alert-for-a-replica-stuck-on-a-full-disk.md) | No alert fired for replicas that were stuck on full disks |
 | [ops-old-backup-serves-the-theft](ops-old-backup-serves-the-theft.md) | Replicas that were restored from before a recovery served the theft as healthy |
 | [ops-old-disk-revives-operator-key](ops-old-disk-revives-operator-key.md) | An old disk gave a stolen operator's key its powers back |
 | [ops-old-draft-revives-a-forgery](ops-old-draft-revives-a-forgery.md) | Keys at hand signed an earlier release's draft, though it revived a forgery |
+| [ops-outdated-registry-says-writes-are-ok](ops-outdated-registry-says-writes-are-ok.md) | A registry that refused every change said that writes were ok |
 | [ops-protected-new-keys-stop-recover](ops-protected-new-keys-stop-recover.md) | Once the new keys were under a passphrase, the same `recover` command failed |
 | [ops-recover-panics-on-later-erasure](ops-recover-panics-on-later-erasure.md) | `recover` crashed if an absent document was erased while it checked the documents |
 | [ops-report-holds-a-recovery](ops-report-holds-a-recovery.md) | The report held back the seed after wide sales over scattered forgeries |
@@ -748,11 +803,19 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [ops-ruling-calls-true-seal-false](ops-ruling-calls-true-seal-false.md) | Trying a ruling made `audit` call a true seal false |
 | [ops-second-replay-undoes-a-rulings-relief](ops-second-replay-undoes-a-rulings-relief.md) | One forged sale made a recovery replay the costly changes that its ruling voids |
 | [ops-slow-agent-fails-pause-and-backup](ops-slow-agent-fails-pause-and-backup.md) | A slow `ssh-agent` failed a pause and a backup |
+| [ops-status-exits-0-while-every-change-is-refused](ops-status-exits-0-while-every-change-is-refused.md) | `status` exited 0 while every change was refused, unless it reached the leader |
 | [ops-superseded-twin-outlives-a-void](ops-superseded-twin-outlives-a-void.md) | The twin of a voided theft took effect, and the recovery certified it |
 | [ops-undated-sale-is-certified](ops-undated-sale-is-certified.md) | A recovery certified a lapsed sale that the witnesses had failed to date |
 | [ops-unsigned-address-gets-documents](ops-unsigned-address-gets-documents.md) | An unsigned address in a trust file got the registry's documents |
 | [ops-upkeep-after-restore-drops-the-pause](ops-upkeep-after-restore-drops-the-pause.md) | An upkeep to new witnesses dropped a confirmed pause in silence |
 | [ops-upkeep-fences-through-sick-replica](ops-upkeep-fences-through-sick-replica.md) | An upkeep through a replica with no leader fenced the epoch, and then failed |
+| [ops2-attend-is-stranded-on-the-rival-record](ops2-attend-is-stranded-on-the-rival-record.md) | `attend` wrote a record that never opened into the trust file |
+| [ops2-config-takes-a-variable-inside-a-path](ops2-config-takes-a-variable-inside-a-path.md) | A variable inside a path started a server on an empty directory |
+| [ops2-outage-in-the-import-names-no-mirror](ops2-outage-in-the-import-names-no-mirror.md) | An outage was reported as a lost import |
+| [ops2-recover-fences-on-a-disk-too-small](ops2-recover-fences-on-a-disk-too-small.md) | `recover` fenced on a disk that could not take the seed |
+| [ops2-slow-clock-drops-the-proposal-for-good](ops2-slow-clock-drops-the-proposal-for-good.md) | A trustee with a slow clock passed over a sound proposal for good |
+| [ops2-waiting-check-signs-a-rival-record](ops2-waiting-check-signs-a-rival-record.md) | A check that began before the fence signed a rival record |
+| [ops2-wrong-clock-keeps-the-fence-unasked](ops2-wrong-clock-keeps-the-fence-unasked.md) | One trustee's wrong clock kept every trustee from being asked |
 | [order-new-keys-for-all-make-buyers-their-sellers](order-new-keys-for-all-make-buyers-their-sellers.md) | New keys for all organisations make buyers their sellers (open) |
 | [organisation-key-proven-absent](organisation-key-proven-absent.md) | An organisation's key was denied if it came later, or before 0.8.0 |
 | [outage-ends-fetching-ahead](outage-ends-fetching-ahead.md) | A short outage ended a trustee's fetching ahead |
@@ -769,6 +832,8 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [outlet-replacing-an-aut-num-ends-a-sets-short-name](outlet-replacing-an-aut-num-ends-a-sets-short-name.md) | Replacing an AS number's record ended its sets' short names |
 | [outlet-set-aside-large-set-is-called-refused](outlet-set-aside-large-set-is-called-refused.md) | A large set change that was set aside came back as refused |
 | [outlet-verify-misses-an-undone-set-answer](outlet-verify-misses-an-undone-set-answer.md) | `verify` missed that an answer about a set was undone |
+| [outside-prompt-drops-letters-of-a-passphrase](outside-prompt-drops-letters-of-a-passphrase.md) | The prompt dropped letters of a passphrase |
+| [outside-recover-forgets-the-private-network](outside-recover-forgets-the-private-network.md) | After `recover --replica-config`, replicas on a private network never met |
 | [overlapping-appointments-leave-both-keys](overlapping-appointments-leave-both-keys.md) | Two appointments could leave a holder both custodians' keys for good |
 | [own-copy-rests-on-one-nodes-word](own-copy-rests-on-one-nodes-word.md) | An audit took one node's word for old entries, and `recover` was slow to end |
 | [own-rpsl-export-calls-for-edits](own-rpsl-export-calls-for-edits.md) | A registry of rows differed from its own RPSL export |
@@ -782,10 +847,14 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [phone-number-in-free-text-is-published](phone-number-in-free-text-is-published.md) | A phone number in `descr` was published for good, with no consent |
 | [pieces-read-from-a-reused-proof](pieces-read-from-a-reused-proof.md) | A split record's pieces were read from memory that the next proof reuses |
 | [pilot-appointment-seizes-members-and-pool](pilot-appointment-seizes-members-and-pool.md) | Trustees who signed a custodian's appointment could be signing away members and the pool |
+| [pilot-await-seed-keeps-an-emptied-replica-waiting](pilot-await-seed-keeps-an-emptied-replica-waiting.md) | A replica that got its seed by `--deliver` waited for ever after a new disk |
+| [pilot-backup-passes-what-its-check-rejects](pilot-backup-passes-what-its-check-rejects.md) | `backup` exited 0 for a backup that its check called no backup |
 | [pilot-claim-of-the-pool-makes-a-registrar](pilot-claim-of-the-pool-makes-a-registrar.md) | Approving a "claim" of the pool made an outsider a registrar |
 | [pilot-claimed-holder-loses-its-records](pilot-claimed-holder-loses-its-records.md) | The manual's steps for a stolen custodian's key lost the records of a member that claimed meanwhile |
 | [pilot-explain-says-stolen-key-stands](pilot-explain-says-stolen-key-stands.md) | `explain` listed a stolen key among what stands |
 | [pilot-forgotten-omit-publishes-a-field](pilot-forgotten-omit-publishes-a-field.md) | A forgotten `--omit` published what the founding had withheld |
+| [pilot-last-incidents-ruling-drops-every-base](pilot-last-incidents-ruling-drops-every-base.md) | The last incident's ruling made trustees replay from its theft, and dropped every base since |
+| [pilot-late-sitter-misdates-entries](pilot-late-sitter-misdates-entries.md) | A trustee who sat late, or missed a sitting, got false dates |
 | [pilot-new-custodian-falls-with-one-holder](pilot-new-custodian-falls-with-one-holder.md) | Voiding one enrolment undid a custodian's appointment for up to 900 other holders |
 | [pilot-older-dump-undoes-an-allocation](pilot-older-dump-undoes-an-allocation.md) | An older delegated file undid today's allocation |
 | [pilot-reconcile-alarms-on-a-true-dump](pilot-reconcile-alarms-on-a-true-dump.md) | After a claimed holder's transfer, every run raised an alarm |
@@ -794,6 +863,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [pilot-reconcile-splits-an-organisation](pilot-reconcile-splits-an-organisation.md) | An organisation that got its first numbers became two holders |
 | [pilot-reconciled-organisation-proven-absent](pilot-reconciled-organisation-proven-absent.md) | An organisation that `reconcile` brought in was proven not to exist |
 | [pilot-refused-reconcile-deletes-records](pilot-refused-reconcile-deletes-records.md) | `reconcile` deleted records whose replacements were then refused |
+| [pilot-trustee-signs-without-a-yes](pilot-trustee-signs-without-a-yes.md) | With no terminal, a trustee's key signed unasked, even after the answer "no" |
 | [pilot-unfinished-claim-speaks-for-the-registry](pilot-unfinished-claim-speaks-for-the-registry.md) | A member that kept its custody mark was exported as the registry's word |
 | [pilot-wrong-advice-for-custodial-holders](pilot-wrong-advice-for-custodial-holders.md) | `rule` and `questions.txt` gave custodial holders wrong advice |
 | [plain-audit-passes-an-unsealed-head](plain-audit-passes-an-unsealed-head.md) | A plain audit passed a head that ends in no seal |
@@ -808,6 +878,8 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [proxy-body-limit-stops-all-writes](proxy-body-limit-stops-all-writes.md) | Behind nginx's defaults, one document over 1 MiB stopped all writes |
 | [prune-stuck-cutting-both-ends](prune-stuck-cutting-both-ends.md) | A pruning sync could not cut both ends of a record around a part inside another |
 | [pusher-reads-documents-past-its-deadline](pusher-reads-documents-past-its-deadline.md) | A push to a mirror read documents past its caller's deadline |
+| [q1-liars-and-a-wiped-witness-force-a-cut](q1-liars-and-a-wiped-witness-force-a-cut.md) | Liars and a wiped witness could get a new tree cosigned in an outdated epoch |
+| [q66-a-copy-brings-no-cut](q66-a-copy-brings-no-cut.md) | A good copy could bring no cut into the list |
 | [q8-late-order-passes-once-the-record-is-overwritten](q8-late-order-passes-once-the-record-is-overwritten.md) | The leader saved a held-back order once the holder had written over the later one |
 | [q85-paused-coordinator-loses-its-workers](q85-paused-coordinator-loses-its-workers.md) | A coordinator that paused for over 30 s lost its workers for good |
 | [quick-witnesses-call-a-sale-lapsed](quick-witnesses-call-a-sale-lapsed.md) | Quick witnesses that missed a round had an honest sale called lapsed |
@@ -932,6 +1004,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [redo-full-followers-delete-a-saved-change](redo-full-followers-delete-a-saved-change.md) | Two full followers deleted the Raft logs that the leader depended on |
 | [redo-incomplete-peer-excuses-a-raft-log](redo-incomplete-peer-excuses-a-raft-log.md) | A peer that lacked a saved document excused the deletion of a Raft log |
 | [redraft-deletes-the-signed-head](redraft-deletes-the-signed-head.md) | A second draft deleted the only copy of the first one's head |
+| [redraft-strands-a-signature](redraft-strands-a-signature.md) | A signature that crossed a redraft of the record was stranded |
 | [refused-change-hides-false-seals](refused-change-hides-false-seals.md) | One forged change that applied nothing hid every later false seal of its epoch |
 | [refused-rival-passes-for-a-guard](refused-rival-passes-for-a-guard.md) | A precaution that was refused for another reason counted as a guard |
 | [refused-upload-hides-a-disks-sale](refused-upload-hides-a-disks-sale.md) | An upload that a mirror refused hid the saved sale on its disk |
@@ -1002,6 +1075,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [route-wipes-what-a-forgery-hid](route-wipes-what-a-forgery-hid.md) | A holder's route or new record wiped the saved fields that a forgery had hidden |
 | [rule-blames-the-disputes-signer](rule-blames-the-disputes-signer.md) | `rule` named the key that signed a dispute as the signer of the disputed entry |
 | [rule-run-again-takes-a-handle-for-another-holder](rule-run-again-takes-a-handle-for-another-holder.md) | `rule`, run again, ruled another holder's key stolen |
+| [rule-void-splits-an-index-at-its-separators](rule-void-splits-an-index-at-its-separators.md) | `rule --void 1,234` voided entries 1 and 234 |
 | [rules-delete-at-leaves-overlap](rules-delete-at-leaves-overlap.md) | `record delete --at` left two assignments that overlapped without nesting |
 | [rules-draft-undoes-a-later-removal](rules-draft-undoes-a-later-removal.md) | A draft that never saw a removal undid it |
 | [rules-editor-freezes-holder-fields](rules-editor-freezes-holder-fields.md) | An edit contact filled a holder's table with removed fields, for good |
@@ -1152,6 +1226,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [standin-first-watch-is-blind-while-it-reads](standin-first-watch-is-blind-while-it-reads.md) | A first watch was blind while it read the log |
 | [standin-sync-fails-after-a-killed-one](standin-sync-fails-after-a-killed-one.md) | A sync failed after a killed one, although all its rows were saved |
 | [starved-replica-refuses-late](starved-replica-refuses-late.md) | In an outage, a starved replica took over 2 s to refuse |
+| [stolen-operators-key-withdraws-the-question](stolen-operators-key-withdraws-the-question.md) | A stolen operator's key can keep withdrawing the trustees' question |
 | [stop-during-read-back-flags-own-keys](stop-during-read-back-flags-own-keys.md) | Stopping `watch` while it reads back flags the holder's own key |
 | [stopping-leader-drops-replies](stopping-leader-drops-replies.md) | A stopping leader left requests with no reply |
 | [stranded-witnesses-give-a-dead-floor](stranded-witnesses-give-a-dead-floor.md) | Stranded witnesses gave a restarting cosigner a floor that nothing would extend |
@@ -1174,7 +1249,17 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [stress-whois-queue-exhausts-memory](stress-whois-queue-exhausts-memory.md) | WHOIS queries that waited for a turn each held a full-size buffer |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |
 | [suspect-bind-restores-an-enrolment-key](suspect-bind-restores-an-enrolment-key.md) | `holder bind` restored an enrolment's key that `contact replace` had removed |
+| [suspect-dispute-moves-back-a-start](suspect-dispute-moves-back-a-start.md) | A dispute reversed the trustees' later start of a theft |
+| [suspect-false-base-hides-behind-a-hole](suspect-false-base-hides-behind-a-hole.md) | A decoy base inside a hole hid a false base |
+| [suspect-flood-hides-claimed-since](suspect-flood-hides-claimed-since.md) | After a flood, `rule` left out `CLAIMED SINCE` |
+| [suspect-flood-passes-a-forgery-for-honest](suspect-flood-passes-a-forgery-for-honest.md) | After a flood, `explain` said to sign a voided forgery again |
+| [suspect-flood-silences-the-registrar-warning](suspect-flood-silences-the-registrar-warning.md) | After a flood, trustees were not warned that the registrar's key had signed a forgery |
+| [suspect-keep-only-file-drops-the-thefts](suspect-keep-only-file-drops-the-thefts.md) | A file with only "keep" replaced the tried ruling, and the theft was certified |
+| [suspect-member-key-goes-to-a-squatter](suspect-member-key-goes-to-a-squatter.md) | `--member-key` gave a squatter the victim's new key |
 | [suspect-new-trustee-signs-a-post-dated-order](suspect-new-trustee-signs-a-post-dated-order.md) | A trustee with a trust file from before its appointment signed a post-dated order |
+| [suspect-notice-offers-a-proven-forgery](suspect-notice-offers-a-proven-forgery.md) | A notice offered a proven forgery to be made again |
+| [suspect-old-replica-serves-the-stolen-log-key](suspect-old-replica-serves-the-stolen-log-key.md) | An old replica that had heard of the recovery served documents to the stolen log key |
+| [suspect-one-vouch-stops-every-sitting](suspect-one-vouch-stops-every-sitting.md) | After a hole, one stolen trustee's key stopped every sitting |
 | [suspect-order-post-dated-by-its-seq](suspect-order-post-dated-by-its-seq.md) | An order that was post-dated by its `seq` passed `change sign` |
 | [suspect-q05-delete-wipes-hidden-routes](suspect-q05-delete-wipes-hidden-routes.md) | `record delete --holding` and `--replace` wiped routes that a thief had hidden |
 | [suspect-q06-replaced-key-comes-back](suspect-q06-replaced-key-comes-back.md) | A replaced replica's key voted again after three disks were lost |
@@ -1213,7 +1298,10 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [suspect-q72-audit-passes-its-memory-limit](suspect-q72-audit-passes-its-memory-limit.md) | An audit took more memory than its limit, and said nothing |
 | [suspect-q73-killed-audit-ignores-its-waypoint](suspect-q73-killed-audit-ignores-its-waypoint.md) | An audit that was killed after a waypoint started from entry 0 again |
 | [suspect-q99-ended-sets-fill-an-as-number](suspect-q99-ended-sets-fill-an-as-number.md) | Ended AS sets filled their AS number for good |
+| [suspect-replayed-copy-drops-a-void](suspect-replayed-copy-drops-a-void.md) | `rule --void` dropped the void if the intruder had logged the sale again |
 | [suspect-seller-signs-away-a-route-unwarned](suspect-seller-signs-away-a-route-unwarned.md) | A seller who signed the buyer's draft was not told that its route ends |
+| [suspect-until-excepts-a-later-theft](suspect-until-excepts-a-later-theft.md) | `explain --until TIME --rule except` also excepted thefts after that time |
+| [suspect-wide-forgeries-swell-the-record](suspect-wide-forgeries-swell-the-record.md) | Wide forgeries swelled a record's draft until nobody could read it |
 | [swapped-roles-show-no-change](swapped-roles-show-no-change.md) | A witness and a mirror could swap roles unseen |
 | [swelling-pass-stalls-recovery](swelling-pass-stalls-recovery.md) | The second pass for swollen answers held a recovery for hours |
 | [swollen-decoy-hides-a-path-from-resumed-audit](swollen-decoy-hides-a-path-from-resumed-audit.md) | A deleted decoy hid a swollen path from every resumed audit |
@@ -1255,6 +1343,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [trader-withdrawing-a-closure-crashes](trader-withdrawing-a-closure-crashes.md) | Withdrawing a bundle that begins with an order crashed |
 | [trader-withdrawn-bundle-hides-an-order](trader-withdrawn-bundle-hides-an-order.md) | Withdrawing a bundle warned of an order only if that came first |
 | [transfer-log-has-present-names](transfer-log-has-present-names.md) | A holder's new name rewrote its earlier transfers |
+| [trustees-screens-mislead](trustees-screens-mislead.md) | Three things on the trustees' screens misled |
 | [twelve-hung-witnesses-cost-forty-seconds](twelve-hung-witnesses-cost-forty-seconds.md) | Witnesses that hung were waited for again at the next lapsed sale |
 | [twelve-slow-witnesses-cost-minutes](twelve-slow-witnesses-cost-minutes.md) | Twelve slow witnesses and many lapsed sales slow a fenced recovery |
 | [two-refused-calls-end-unknown](two-refused-calls-end-unknown.md) | Of two overlapping calls that are both refused, the later may end as unknown |
@@ -1293,6 +1382,16 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [vault-restart-ends-a-mirrors-withholding](vault-restart-ends-a-mirrors-withholding.md) | A restart made a mirror serve erased data that it had withheld |
 | [vault-rule-run-again-rules-the-honest-key-stolen](vault-rule-run-again-rules-the-honest-key-stolen.md) | `rule`, run again, ruled the holder's true key stolen |
 | [vault-stale-replica-confirms-a-removed-signer](vault-stale-replica-confirms-a-removed-signer.md) | `backup check` took a cut-off replica's word for the signer |
+| [verdict-empty-ruling-keeps-the-irregular-decision](verdict-empty-ruling-keeps-the-irregular-decision.md) | A ruling that was withdrawn with `{}` still kept its irregular changes |
+| [verdict-explain-reads-an-id-as-an-index](verdict-explain-reads-an-id-as-an-index.md) | `explain` took the first digits of a change's ID for an index |
+| [verdict-flood-hides-every-lead](verdict-flood-hides-every-lead.md) | A flood hid every lead |
+| [verdict-holder-flag-selects-a-namesake-too](verdict-holder-flag-selects-a-namesake-too.md) | `--holder` selected a thief's namesake too |
+| [verdict-member-key-locks-out-a-holder-with-two-signers](verdict-member-key-locks-out-a-holder-with-two-signers.md) | `--member-key` locked out a holder that needs two signers |
+| [verdict-notice-offers-a-voided-sale-again](verdict-notice-offers-a-voided-sale-again.md) | A notice offered a copy of a sale that the trustees had voided |
+| [verdict-printed-identity-is-read-as-a-handle](verdict-printed-identity-is-read-as-a-handle.md) | A printed identity was read as a squatter's handle |
+| [verdict-report-misses-a-holder-that-demands-two-keys](verdict-report-misses-a-holder-that-demands-two-keys.md) | Nobody was told that a ruling strands a holder with a routing threshold |
+| [verdict-rule-takes-a-holders-identity-for-a-key](verdict-rule-takes-a-holders-identity-for-a-key.md) | A ruling took a holder's identity for its stolen key, and the theft was certified |
+| [verdict-second-recovery-never-gives-up-what-its-copy-lost](verdict-second-recovery-never-gives-up-what-its-copy-lost.md) | A second recovery never gave up what its own copy had lost |
 | [verdicts-copy-makes-an-honest-buyer-a-lead](verdicts-copy-makes-an-honest-buyer-a-lead.md) | A replayed copy made the buyer in an honest late sale a suspect |
 | [verdicts-idle-log-hides-a-lapsed-sale](verdicts-idle-log-hides-a-lapsed-sale.md) | On a quiet log, a sale that lapsed any time ago raised no alarm |
 | [verdicts-keep-covers-all-in-a-new-directory](verdicts-keep-covers-all-in-a-new-directory.md) | In a new directory, `keep` certified a theft that no audit had listed |
