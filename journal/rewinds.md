@@ -42,3 +42,5 @@ If a receipt or a damaged copy proves later entries too, the trustees must still
 ## Numbers
 
 Forty seeds of `TestARecoveryKeepsAllThatAnyOneBackupHolds` passed, and six run in CI. On a loaded machine, a rewind from 270,011 entries to a backup of 70,010 took 1.6 s, with 4 witnesses.
+
+Witnesses, mirrors, a replica, a follower, a watch and an audit of 0.18.0 all went on across a rewind. Its `verify` refused the certificate.

@@ -8,4 +8,4 @@
 
 **Fix.** The copy keeps an empty file for each such chunk, and claims it no more until it is kept again. What is left of it is still read, since it may be nowhere else. An audit also reads every range that `give_up` names.
 
-**Test.** `TestRehashingMendsTheOwnCopyOrNamesTheLoss`, and the tester's script.
+**Test.** `TestRehashingMendsTheOwnCopyOrNamesTheLoss`, `TestAnAuditReadsWhatItIsToldToGiveUp`, and the tester's script.

@@ -159,7 +159,9 @@ func (a *Auditor) confirmHoles(ctx context.Context, r *Result, earlier *saved.Pr
 		err = read.ProveRest(ctx)
 	default:
 		a.Log.Printf("checking that the sources still hold those %d entries, but for any in this directory's own copy", size)
-		err = read.ProveUnkept(ctx)
+		if err = read.ProveSpans(ctx, a.Draft.GiveUp.Entries); err == nil { // The own copy may claim those unread.
+			err = read.ProveUnkept(ctx)
+		}
 		for chunk := range size / stitch.ChunkSize {
 			if f.ResumedRead.IsZero() && read.Kept(chunk) {
 				f.ResumedRead = earlier.Read
