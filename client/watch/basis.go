@@ -128,6 +128,8 @@ func (w *watcher) abridge(ctx context.Context) {
 	var interests []feed.Interest
 	most := uint64(math.MaxUint64)
 	for _, m := range w.members {
+		// A cut may take it back below the base, where the feed has only the others' entries. At any later cut the feed drops those.
+		m.adopt(w.feed.Chain())
 		if f := m.filter; m.next > 1 || f.Holder == entry.Pool || len(f.Numbers) > 0 {
 			most = min(most, m.next)
 			continue
@@ -152,7 +154,7 @@ func interestsOfPasts(pasts map[entry.HolderID]*past, setAside map[uint64]*verdi
 	for id, p := range pasts {
 		in, h := feed.Interest{Holder: id}, p.holdings
 		in.Follow = func() func(feed.Entry) filter.Numbers { return func(feed.Entry) filter.Numbers { return nil } }
-		if h != nil {
+		if p.isFirst {
 			in.First, in.End = h.judged, h.end
 			in.Follow = func() func(feed.Entry) filter.Numbers {
 				trial := &past{holdings: newHoldingsBeforeWatch(id, h.chain, h.end)}

@@ -20,6 +20,9 @@ type holdingsBeforeWatch struct {
 	// end is the watch's first entry.
 	end     uint64
 	numbers filter.Numbers
+	// ever are the numbers of every transfer that named the holder, and sold those that it last signed away. The pool's are not kept.
+	ever filter.Numbers
+	sold filter.Sales
 	// losses are the holder's sales that stand, and the transfers of its numbers in another's name that no recovery has judged.
 	losses []Event
 	// changed is set by the first change, after which no import is the founding's.
@@ -35,7 +38,7 @@ func (h *holdingsBeforeWatch) takeImports(items []entry.Imported) {
 		switch {
 		case h.changed || item.Holder != h.id:
 		case item.What == entry.ImportHolding:
-			h.numbers.Add(item.Name.Range)
+			h.gain([]number.Range{item.Name.Range})
 		case item.What == entry.ImportHolder:
 			h.demand = rules.DemandIn(&entry.SetFields{Fields: item.Fields})
 		}
@@ -56,6 +59,9 @@ func (h *holdingsBeforeWatch) take(e *filter.Entry, setAside *verdict.Verdict) {
 			h.gain(filter.PartsThatStand(op.Range, setAside))
 		}
 	case *entry.Transfer:
+		if h.id != entry.Pool && (op.To == h.id || op.From == h.id) {
+			h.ever.Add(op.Range)
+		}
 		switch {
 		case op.To == h.id:
 			h.gain(filter.PartsThatStand(op.Range, setAside))
@@ -75,6 +81,7 @@ func (h *holdingsBeforeWatch) take(e *filter.Entry, setAside *verdict.Verdict) {
 func (h *holdingsBeforeWatch) gain(parts []number.Range) {
 	for _, r := range parts {
 		h.numbers.Add(r)
+		h.sold.Remove(r)
 	}
 }
 
@@ -91,6 +98,9 @@ func (h *holdingsBeforeWatch) takeSale(e *filter.Entry, parts []number.Range) {
 	}
 	if h.id != entry.Pool && len(parts) > 0 {
 		h.noteLoss(stepOf(e, false), "")
+		for _, r := range parts {
+			h.sold.Add(filter.Sale{Range: r, Index: e.Index})
+		}
 	}
 	for _, r := range parts {
 		h.numbers.Remove(r)
@@ -120,11 +130,25 @@ func (h *holdingsBeforeWatch) noteLoss(transfer keyring.Step, doubt filter.Doubt
 
 // handTo has a member watch the numbers too, but for those to drop, and report the losses.
 func (h *holdingsBeforeWatch) handTo(m *member, drop []number.Range) {
-	numbers := slices.Clone(h.numbers)
+	m.watchToo(h.numbers, drop)
+	m.earlierLosses = h.losses
+}
+
+// handAllTo is handTo for a member that is told of no earlier sale. So it watches what one from the first entry would by now.
+func (h *holdingsBeforeWatch) handAllTo(m *member, drop []number.Range) {
+	m.filter.Sold = slices.Clone(h.sold)
+	for _, r := range slices.Concat(drop, m.filter.Numbers) { // The registry lists the latter as the holder's.
+		m.filter.Sold.Remove(r)
+	}
+	m.watchToo(slices.Concat(h.numbers, h.ever), drop)
+}
+
+func (m *member) watchToo(wanted, drop []number.Range) {
+	numbers := filter.Numbers(number.Union(slices.Clone(wanted)...))
 	for _, r := range drop {
 		numbers.Remove(r)
 	}
-	m.filter.Numbers, m.earlierLosses = number.Union(slices.Concat(numbers, m.filter.Numbers)...), h.losses
+	m.filter.Numbers = number.Union(slices.Concat(numbers, m.filter.Numbers)...)
 }
 
 // reportEarlierLosses must succeed before a position with keys is saved, since a watch from that does not look back.

@@ -81,5 +81,6 @@
 //     is in the file of that name, under `watch/` in the client's memory. Without that file the watch takes the
 //     registry's list. If the numbers differ, it warns that it may have missed a theft, and `--once` fails.
 //   - `EPOCH:ENTRY`, or an index (`next`): Events may repeat. Unless the client's memory has a whole position at
-//     that entry, the watch warns, and starts as `--relist` does.
+//     that entry, the watch warns, and takes the contacts as `--relist` does. It watches the numbers that one from 0
+//     would by then. It fails if the entry is beyond the log.
 package watch

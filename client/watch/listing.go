@@ -35,6 +35,9 @@ func (l listing) isFirst() bool {
 	return l.known == nil && (l.from.Next == 0 || l.lacksKeys() && l.from.Keys == "")
 }
 
+// isIndex reports whether the member has only an entry to start at, so that its numbers there are not known.
+func (l listing) isIndex() bool { return l.known == nil && l.from.Holder == "" && l.from.Next > 0 }
+
 // powers are the contacts and thresholds that a past leads to. They implement rules.Keyring.
 type powers struct {
 	*state.Holder
@@ -122,8 +125,10 @@ func (s *starter) settle(pasts map[entry.HolderID]*past, chain *trust.Chain) {
 		m, id := l.member, l.member.filter.Holder
 		p := pasts[id]
 		then, now := p.powersBefore(m.next, id, chain), p.powersBefore(math.MaxUint64, id, chain)
-		if p.holdings != nil && l.isFirst() {
+		if l.isFirst() {
 			p.holdings.handTo(m, s.options.Drop)
+		} else if l.isIndex() {
+			p.holdings.handAllTo(m, s.options.Drop)
 		}
 		if l.known == nil || s.options.Relist {
 			s.takeContacts(l, then, now)

@@ -19,6 +19,8 @@ type member struct {
 	filter *filter.Filter
 	// next is the first entry not yet reported, in the history of the chain that ends at epoch.
 	epoch, next uint64
+	// asked is the index that it was to start at. If the replicas trail that, it starts where they are, and so may repeat events.
+	asked uint64
 	// overshot is where it was on a branch that was given up, until it has reported the recovery at next.
 	overshot Position
 	// told is the last of the events at next that has been reported, if a recovery is there.
@@ -64,6 +66,9 @@ func (m *member) adopt(chain *trust.Chain) {
 		}
 		if overshot && m.overshot.Next == 0 {
 			m.overshot = Position{Epoch: m.epoch, Next: m.next}
+		}
+		if record.GivesUp() {
+			m.asked = min(m.asked, record.Head.Size)
 		}
 		if overshot {
 			m.next = record.Head.Size

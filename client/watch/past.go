@@ -24,17 +24,17 @@ type past struct {
 	steps []keyring.Step
 	// imported are the fields that the founding gave the holder.
 	imported entry.Fields
-	// holdings is nil unless this is the holder's first watch.
+	// holdings is nil unless this is the holder's first watch, as isFirst then says, or one from an index.
 	holdings *holdingsBeforeWatch
+	isFirst  bool
 }
 
-func (s *starter) newPast(id entry.HolderID, chain *trust.Chain) *past {
-	for _, l := range s.listings {
-		if l.member.filter.Holder == id && l.isFirst() {
-			return &past{holdings: newHoldingsBeforeWatch(id, chain, l.member.next)}
-		}
+func (l listing) newPast(chain *trust.Chain) *past {
+	if !l.isFirst() && !l.isIndex() {
+		return new(past)
 	}
-	return new(past)
+	end := Position{Epoch: l.member.epoch, Next: l.member.next}.start(chain)
+	return &past{holdings: newHoldingsBeforeWatch(l.member.filter.Holder, chain, end), isFirst: l.isFirst()}
 }
 
 func (p *past) takeImports(id entry.HolderID, items []entry.Imported) {
@@ -69,7 +69,13 @@ func bearsOnPast(op entry.Op) bool { return keyring.BearsOn(op) || op.Code() == 
 func (s *starter) readPasts(ctx context.Context, chain *trust.Chain) (map[entry.HolderID]*past, error) {
 	pasts := map[entry.HolderID]*past{}
 	for _, l := range s.listings {
-		pasts[l.member.filter.Holder] = s.newPast(l.member.filter.Holder, chain)
+		// Of two watches of one holder, the earlier reports all that the later would.
+		id, p := l.member.filter.Holder, l.newPast(chain)
+		other := pasts[id]
+		if other == nil || p.holdings != nil && (other.holdings == nil || p.holdings.end < other.holdings.end) {
+			pasts[id] = p
+		}
+		pasts[id].isFirst = p.isFirst || other != nil && other.isFirst
 	}
 	return pasts, s.readLog(ctx, pasts)
 }

@@ -52,7 +52,8 @@ func (s *starter) start(ctx context.Context, target Target) (*member, error) {
 	}
 	m.epoch, m.next, m.filter.Numbers, m.filter.Sold = p.Epoch, p.Next, numbers, sold
 	if chain := s.client.Chain(); p.Epoch == 0 && p.Next > 0 {
-		m.epoch, m.next = chain.Current().Number, min(p.start(chain), max(s.size(), 1))
+		m.asked = p.start(chain)
+		m.epoch, m.next = chain.Current().Number, min(m.asked, max(s.size(), 1))
 	}
 	listsNumbers := contacts != nil
 	if contacts == nil && m.next == 1 { // only the founding record is earlier

@@ -41,7 +41,7 @@ type Options struct {
 	// From is the first entry to report. Zero means from now on, and each earlier sale or theft of numbers that no recovery has undone.
 	From uint64
 	// These are the other parts of the Position that From was taken from. Set them all with Resume.
-	// Without them, the registry's present word is taken for what the holder had at From.
+	// Without them, the log shows which numbers the holder had at From, and the registry's list of contacts is checked against it.
 	Epoch                                  uint64
 	Holder, Stolen, Told, Held, Keys, Sold string
 	// Relist takes the registry's word again as the watch starts. Its contacts and
@@ -171,7 +171,7 @@ func (w *watcher) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx) // which ends the questions to slow mirrors
 	defer cancel()
 	w.abridge(ctx)
-	for turn := 1; len(w.members) > 0; turn++ {
+	for turn, began := 1, time.Now(); len(w.members) > 0; turn++ {
 		if len(w.feed.Mirrors()) == 0 {
 			return errNoMirror
 		}
@@ -183,6 +183,8 @@ func (w *watcher) run(ctx context.Context) error {
 			if err := cmp.Or(w.feed.CheckPresent(readErr), w.checkWithinLog()); err == nil || turn >= onceTurns {
 				return err
 			}
+		} else if err := w.checkWithinLog(); err != nil && time.Since(began) > 2*feed.QuietAfter && w.feed.CheckPresent(readErr) == nil {
+			return err // That checkpoint is later than the watch's start, so no true position is beyond it.
 		}
 		w.feed.WarnIfBlind(readErr)
 		sleep.For(ctx, pollEvery)
@@ -193,8 +195,8 @@ func (w *watcher) run(ctx context.Context) error {
 // checkWithinLog fails for a position that is mistyped or another registry's, since all before it would pass unseen.
 func (w *watcher) checkWithinLog() error {
 	for _, m := range w.members {
-		if size := w.feed.ReachedSize(); m.next > size {
-			return fmt.Errorf("the position is at entry %d, beyond the %d that the mirrors show: check it, or try again if they are behind", m.next, size)
+		if next, size := max(m.next, m.asked), w.feed.ReachedSize(); next > size {
+			return fmt.Errorf("the position is at entry %d, beyond the %d that the mirrors show: check it, or try again if they are behind", next, size)
 		}
 	}
 	return nil

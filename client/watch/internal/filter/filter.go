@@ -100,10 +100,13 @@ func Read(index uint64, logged []byte) *Entry {
 // Look marks the next entry, and leaves the filter before it. It returns nil if the entry is nothing to the
 // filter. epochs are those that have opened by then, of which Open has been given every recovery since the filter began.
 func (f *Filter) Look(epochs []rules.Epoch, e *Entry) *Mark {
-	if entry.TypeOf(e.bytes) == entry.TypeImport && f.Contacts.Since == 0 {
+	if entry.TypeOf(e.bytes) == entry.TypeImport {
 		gains, given, demand := imported(e.bytes, func(id entry.HolderID) bool { return id == f.Holder })
-		m := &Mark{gains: gains, given: given, contacts: new(f.Contacts)}
-		m.contacts.Demand.Need = max(m.contacts.Demand.Need, demand)
+		m := &Mark{gains: gains, given: given}
+		if f.Contacts.Since == 0 { // A list that was believed has the imported demand already.
+			m.contacts = new(f.Contacts)
+			m.contacts.Demand.Need = max(m.contacts.Demand.Need, demand)
+		}
 		return m
 	}
 	if e.Change == nil {
