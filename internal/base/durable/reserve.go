@@ -82,7 +82,11 @@ func (r *Reserve) clear() error {
 		return err
 	}
 	held := allocated(info)
-	if info.Size() > 0 && !zeroInPlace(f, info.Size()) {
+	if info.Size() == 0 {
+		r.kept = held
+		return nil
+	}
+	if !zeroInPlace(f, info.Size()) {
 		if err := f.Truncate(0); err != nil {
 			return err
 		}
@@ -90,6 +94,7 @@ func (r *Reserve) clear() error {
 			held = 0 // The next Keep says why.
 		}
 	}
+	Sync(f) // or a loss of power could bring the data back
 	r.kept = held
 	return nil
 }

@@ -118,3 +118,45 @@ func wantNoData(t *testing.T, path string) {
 		t.Errorf("the reserve keeps %.40q", left)
 	}
 }
+
+func TestClearingAReserveIsFlushed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	syncsOfOpen := func() uint64 {
+		before := durable.Syncs()
+		if _, err := durable.OpenReserve(path, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return durable.Syncs() - before
+	}
+	whenEmpty := syncsOfOpen()
+	if err := os.WriteFile(path+".reserve", []byte("a home address"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if syncsOfOpen() <= whenEmpty {
+		t.Error("a loss of power could bring the old version back")
+	}
+}
+
+// So it is with a replica's Raft log after an upgrade on a full disk, and wherever no room can be set aside.
+func TestKnownIssueAFileWithNoReserveKeepsItsDataOnAFullDisk(t *testing.T) {
+	dir := t.TempDir()
+	testenv.MountSmallDisk(t, dir, "4m")
+	path, blanked := filepath.Join(dir, "file"), make([]byte, 500_000)
+	if err := os.WriteFile(path, bytes.Repeat([]byte{'a'}, len(blanked)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 4<<20), 0o600); !durable.IsFull(err) {
+		t.Fatalf("the disk did not fill: %v", err)
+	}
+	r, err := durable.OpenReserve(path, 0o600)
+	if err == nil {
+		err = r.Replace(blanked)
+	}
+	if durable.IsFull(err) {
+		t.Skipf("known issue: erased data stays in the file until there is room: %v", err)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantNoData(t, path)
+}
