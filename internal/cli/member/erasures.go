@@ -63,7 +63,7 @@ type mirrorsErasures struct {
 func askMirrors(ctx context.Context, chain *trust.Chain, signed *trust.Erasures) []mirrorsErasures {
 	ctx, cancel := context.WithTimeout(ctx, erasuresPatience)
 	defer cancel()
-	mirrors, saved := chain.Current().Config.Mirrors.Members, documents.OpenSavedLog(ctx, chain).Size()
+	mirrors, saved := chain.Current().Config.Mirrors.Members, documents.SavedSize(ctx, chain)
 	answers := make([]mirrorsErasures, len(mirrors))
 	var wg sync.WaitGroup
 	for i, m := range mirrors {
@@ -91,7 +91,11 @@ func draftErasures(ctx context.Context, chain *trust.Chain, answers []mirrorsEra
 		// Each mirror has its share, so that one cannot crowd out the others'.
 		share := slices.DeleteFunc(a.list[:min(len(a.list), trust.MaxErasures/len(answers))], func(e trust.Erasure) bool { return listed[e] })
 		proven := log.Erasures(share)
-		if len(proven) < len(share) {
+		switch {
+		case len(proven) == len(share):
+		case log.Size() == 0: // That is no fault of this mirror's list.
+			answers[i].Error = "no mirror gave a saved log with which to check its list, and the draft leaves that out"
+		default:
 			answers[i].Error = fmt.Sprintf("it lists %d erasures that the saved log is not shown to hold, and the draft leaves them out", len(share)-len(proven))
 		}
 		for _, e := range proven {

@@ -11,8 +11,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/node/mirror"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -52,4 +54,30 @@ func TestDraftTakesNoMirrorsWordForWhatIsSaved(t *testing.T) {
 			t.Errorf("with a mirror that %s, the draft has %d erasures, and status %d: %s", fault, len(draft.List), status, text)
 		}
 	}
+}
+
+func TestDraftHasAnErasureThatWasOnlyJustSavedAndKeepsItBetweenEpochs(t *testing.T) {
+	testenv.Slow(t)
+	s := site.FoundSmall(t)
+	c := s.Client()
+	holder, key, doc := s.Person(c)
+	wantInDraft := func(when string) {
+		t.Helper()
+		text, status := s.Text("erasures", "draft", "--out", filepath.Join(t.TempDir(), "erasures"), "--trust", s.Trust)
+		if status != 0 || !strings.Contains(text, "with 1 erasures") {
+			t.Errorf("%s, status %d: %s", when, status, text)
+		}
+	}
+	site.Must(c.Do(t.Context(), &entry.Erase{Holder: holder, Index: doc.Index, Document: doc.Hash}, site.Keys{key}))
+	wantInDraft("just after the erasure")
+
+	s.StopReplicas()
+	s.Recover(0)
+	for _, m := range s.Mirrors {
+		within(t, m.Name+" has read its log", func() bool {
+			list, err := mirror.AskErasures(t.Context(), m.URL, nil)
+			return err == nil && len(list.List) == 1
+		})
+	}
+	wantInDraft("before a new replica has started")
 }
