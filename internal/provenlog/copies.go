@@ -42,6 +42,8 @@ type Sources struct {
 	SkipMirrors []string
 	// Key, a trustee's or the log's, lets a URL serve documents. It may be nil.
 	Key *sig.PrivateKey
+	// SpareKey, unless nil, is tried at a URL that refuses Key.
+	SpareKey *sig.PrivateKey
 	// Patient gives nodes patientTimeout to open, and not openTimeout.
 	Patient bool
 	// OwnCopy, if set, is a directory that keeps what nodes give, and is read before them.
@@ -106,7 +108,7 @@ func (s Sources) Open(ctx context.Context, chain *trust.Chain) *Copies {
 
 // OpenAround is Open for those who have no chain, but know what was given up.
 func (s Sources) OpenAround(ctx context.Context, lost merkle.Holes) *Copies {
-	s.Key = nil
+	s.Key, s.SpareKey = nil, nil
 	return s.open(ctx, nil, fromHoles("records", lost), lost)
 }
 
@@ -175,6 +177,7 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 			}
 			continue
 		}
+		cp.SetSpareKey(s.SpareKey)
 		src := NewSource(ctx, cp)
 		c.Opened, pool = append(c.Opened, src), append(pool, src)
 		for _, note := range append(cp.Checkpoints(), cp.Witnessed()) {

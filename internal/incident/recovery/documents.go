@@ -107,7 +107,7 @@ func (d *documentsLeft) finish(ctx context.Context) error {
 	}
 	if f.DocumentsUnread > 0 {
 		return errors.Join(unerased, &Unfinished{fmt.Sprintf("epoch %d is open and replicas can start from %s, but %d documents are in no source that could be read, so keep every old disk. The findings say which sources failed. "+
-			"Run the same command again once those answer, or with a directory that has the documents as a --source. Name a mirror that is gone for good with --skip-mirror. To do without them, delete %s",
+			"Run the same command again once those answer, with a --document-key that they accept, or with a directory that has the documents as a --source. Name a mirror that is gone for good with --skip-mirror. To do without them, delete %s",
 			d.opened.record.Epoch, d.dir.path(workdir.SeedDir), f.DocumentsUnread, d.dir.path(documentsOwed))})
 	}
 	d.log.Printf("the report on documents is final: %d restored, %d missing", f.DocumentsRestored, f.DocumentsMissing)
@@ -191,9 +191,10 @@ func (d *documentsLeft) documentsToFinish(ctx context.Context, f *findings.Findi
 func (d *documentsLeft) documentSources() provenlog.Sources {
 	sources := d.view.sources
 	// Mirrors now serve the new epoch's keys, and no longer those that it dropped, such as the old operators'.
-	// Old replicas refuse the new log key, and with no mirrors only they have the documents.
+	// Old replicas refuse the new log key, and with no mirrors only they have the documents. Only a node knows which it is.
+	sources.SpareKey = d.options.LogKey
 	if sources.Key == nil || d.hadMirrors() && !readsDocuments(d.opened.record, sources.Key.Public()) {
-		sources.Key = d.options.LogKey
+		sources.Key, sources.SpareKey = d.options.LogKey, sources.Key
 	}
 	sources.Locations = append(slices.Clip(sources.Locations), d.dir.path(workdir.SeedDir))
 	sources.OwnCopy = d.dir.path(workdir.CopyDir)

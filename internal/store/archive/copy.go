@@ -142,6 +142,13 @@ func (c *Copy) ReadPatiently() {
 	}
 }
 
+// SetSpareKey has a node asked with this key, which may be nil, for documents that it refuses to the first. Call it before any is read.
+func (c *Copy) SetSpareKey(key *sig.PrivateKey) {
+	if node, ok := c.documents.(remoteDocuments); ok {
+		node.spare = key
+	}
+}
+
 // Records returns the epoch records that the copy shows, from the founding on.
 func (c *Copy) Records() [][]byte {
 	files, _ := c.records()

@@ -38,8 +38,10 @@ var defaultClient = direct.New(direct.Options{Connect: direct.SlowestConnect, Re
 
 // A Remote makes requests of another node, signing those that need it.
 type Remote struct {
-	URL       string
-	key       *sig.PrivateKey
+	URL string
+	key *sig.PrivateKey
+	// spare, unless nil, signs a request that the node refuses under key.
+	spare     *sig.PrivateKey
 	client    *http.Client
 	challenge atomic.Pointer[string]
 	// signed is set for a URL that may be anyone's. See Under.
@@ -119,6 +121,15 @@ func (r *Remote) Client() *http.Client { return r.client }
 
 // Do makes one request, answering the node's challenge if it has a key.
 func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
+	resp, err := r.doAs(ctx, r.key, method, path, body)
+	if err != nil || resp.StatusCode != http.StatusForbidden || r.spare == nil {
+		return resp, err
+	}
+	_, _ = readReply(resp, 0) // to keep the connection
+	return r.doAs(ctx, r.spare, method, path, body)
+}
+
+func (r *Remote) doAs(ctx context.Context, key *sig.PrivateKey, method, path string, body []byte) (*http.Response, error) {
 	for retried := false; ; retried = true {
 		req, err := http.NewRequestWithContext(ctx, method, r.URL+path, bytes.NewReader(body))
 		if err != nil {
@@ -135,7 +146,7 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 			authorize := func(key *sig.PrivateKey) {
 				req.Header.Set("Authorization", authorization(key, *held, method, path, body))
 			}
-			if err := r.sign(ctx, authorize); err != nil {
+			if err := signWith(ctx, key, authorize); err != nil {
 				return nil, err
 			}
 		}
@@ -144,10 +155,10 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 			return nil, err
 		}
 		challenge, asked := strings.CutPrefix(resp.Header.Get("WWW-Authenticate"), scheme)
-		if asked && resp.StatusCode != http.StatusUnauthorized && r.key != nil { // A crowded mirror serves signed calls first.
+		if asked && resp.StatusCode != http.StatusUnauthorized && key != nil { // A crowded mirror serves signed calls first.
 			_ = r.TakeChallenge(challenge) // Without it, calls still get their turn.
 		}
-		if resp.StatusCode != http.StatusUnauthorized || !asked || retried || r.key == nil {
+		if resp.StatusCode != http.StatusUnauthorized || !asked || retried || key == nil {
 			return resp, nil
 		}
 		_, _ = readReply(resp, 0) // to keep the connection
@@ -157,11 +168,11 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 	}
 }
 
-func (r *Remote) sign(ctx context.Context, authorize func(*sig.PrivateKey)) error {
-	if r.key.IsExternal() { // It may wait for a person.
-		return document.Meanwhile(ctx, func() error { return r.key.Use(authorize) })
+func signWith(ctx context.Context, key *sig.PrivateKey, authorize func(*sig.PrivateKey)) error {
+	if key.IsExternal() { // It may wait for a person.
+		return document.Meanwhile(ctx, func() error { return key.Use(authorize) })
 	}
-	return r.key.Use(authorize)
+	return key.Use(authorize)
 }
 
 // TakeChallenge has r sign its next requests for a challenge that its node gave.
