@@ -24,7 +24,7 @@ import (
 
 // Only a hash is left of that entry, and an intruder could fake a replica's list of erasures.
 func TestANoticeSaysToRepeatAnErasureThatMayBeLostWithItsEntry(t *testing.T) {
-	s, erase, key, flags := loseErasure(t, false)
+	s, erase, key, flags := loseErasure(t, byNobody)
 	recoverGivingUp(s, flags, 0)
 	s.Serve()
 	reader, out := s.Client(), t.TempDir()
@@ -38,12 +38,15 @@ func TestANoticeSaysToRepeatAnErasureThatMayBeLostWithItsEntry(t *testing.T) {
 }
 
 func TestARecoveryIsUnfinishedUntilALostErasureThatWasPassedOnIsOrderedAgain(t *testing.T) {
-	s, erase, key, flags := loseErasure(t, true)
+	s, erase, key, flags := loseErasure(t, byTheTrustees)
 	again := recoverGivingUp(s, flags, 6)
 	if _, err := document.NewDir(archive.DocumentDir(filepath.Join(s.AuditDir, "seed"))).Get(erasure.Named(erase)); err == nil {
 		t.Error("the seed has the erased document")
 	}
 	s.Serve()
+	if _, err := s.Client().Document(t.Context(), erase.Index, erase.Document, key); err == nil {
+		t.Error("the document is served until the order is saved")
+	}
 	order := filepath.Join(s.AuditDir, "erasures.change")
 	if text, status := s.Text(again...); status != 6 || !strings.Contains(text, order) {
 		t.Fatalf("before the order is saved, status %d: %s", status, text)
@@ -58,15 +61,58 @@ func TestARecoveryIsUnfinishedUntilALostErasureThatWasPassedOnIsOrderedAgain(t *
 	within(t, "the recovery ends, once the mirrors have the order", func() bool { _, status := s.Text(again...); return status == 0 })
 }
 
+func TestALostErasureThatAnAuditSawWithholdsItsDocumentUntilTheOperatorReleasesIt(t *testing.T) {
+	s, erase, key, flags := loseErasure(t, byAnAudit)
+	again := recoverGivingUp(s, flags, 6)
+	s.Serve()
+	isServed := func() bool {
+		_, err := s.Client().Document(t.Context(), erase.Index, erase.Document, key)
+		return err == nil
+	}
+	if isServed() {
+		t.Fatal("the erased document is served again")
+	}
+	s.StopReplicas()
+	s.StartReplicas()
+	if isServed() {
+		t.Fatal("the erased document is served after a restart")
+	}
+
+	text, _ := s.Text(again...)
+	s.Expect(text, "Replicas that start from the seed withhold them", "documents.pending", document.WithheldName)
+	s.StopReplicas()
+	s.Check(os.Remove(filepath.Join(s.AuditDir, "documents.pending")))
+	for _, dir := range []string{s.Seed(), s.Replicas[0].Dir} {
+		s.Check(os.Remove(filepath.Join(archive.DocumentDir(dir), document.WithheldName)))
+	}
+	s.StartReplicas()
+	within(t, "the document is served", isServed)
+	if text, status := s.Text(again...); status != 0 {
+		t.Errorf("status %d: %s", status, text)
+	}
+	if keys := site.Must(document.ReadWithheld(archive.DocumentDir(s.Seed()))); len(keys) > 0 {
+		t.Error("a further run has the seed withhold the document again")
+	}
+}
+
+// seen says who has noticed an erasure before it is lost.
+type seen int
+
+const (
+	byNobody seen = iota
+	byTheTrustees
+	byAnAudit
+)
+
 // loseErasure returns a registry in which no copy has an erasure's entry, and the flags for its recovery.
-func loseErasure(t *testing.T, isPassedOn bool) (*site.Site, *entry.Erase, *sig.PrivateKey, []string) {
+func loseErasure(t *testing.T, by seen) (*site.Site, *entry.Erase, *sig.PrivateKey, []string) {
 	testenv.Slow(t)
 	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5})
 	member := s.Client()
 	holder, key, doc := s.Person(member)
 	s.Enrol(member, "BEFORE")
 	var flags []string
-	if isPassedOn {
+	if by == byTheTrustees {
 		backup := filepath.Join(t.TempDir(), "backup")
 		s.JSON(0, "backup", "--from", s.Replicas[0].Dir, "--to", backup, "--key", s.Keys.Registrars[0], "--trust", s.Trust)
 		flags = []string{"--source", backup}
@@ -78,8 +124,13 @@ func loseErasure(t *testing.T, isPassedOn bool) (*site.Site, *entry.Erase, *sig.
 		s.Check(os.WriteFile(file, s.Allocate(member, holder, key, block).Marshal(), 0o644))
 		flags = append(flags, "--receipt", file)
 	}
-	if isPassedOn {
+	switch by {
+	case byTheTrustees:
 		passOn(t, s)
+	case byAnAudit:
+		auditDocuments(s)
+		s.Check(os.RemoveAll(filepath.Join(s.AuditDir, "copy")))
+	case byNobody:
 	}
 	return s, erase, key, append(flags, s.LoseEntry(erased.Entry)...)
 }

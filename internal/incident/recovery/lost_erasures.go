@@ -2,29 +2,43 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/node/mirror"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/erasure"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
-// Nodes obey only erasures that the log holds. If a recovery gives up an erasure's entry, they fetch the document again from any
-// backup. But if the trustees had passed that erasure on, the mirrors still have their signed statement of it. So the
-// recovery drafts an order to erase the document again, gives the document to no node, and is unfinished until that is saved.
+// Nodes delete only what the log erases. If a recovery gives up an erasure's entry, a mirror or a backup still has the
+// document. But an audit in this directory may have seen that erasure, or the trustees may have passed it on. The seed then
+// has the new nodes withhold the document, and the recovery drafts an order to erase it again, and is unfinished until that is saved.
+// No node's own list of erasures counts, since an intruder could hide every document with one.
 
 // lostErasuresFile is that order. It is not signed with the record, since the trustees must judge erasures by keys that they now rule stolen.
 const lostErasuresFile = "erasures.change"
+
+// withheldFile is the list of those documents, within a seed.
+var withheldFile = filepath.Join(archive.DocumentDir(""), document.WithheldName)
 
 // lostErasures are the documents that are to be erased again.
 type lostErasures map[document.Key]*client.Change
@@ -33,86 +47,217 @@ func (l lostErasures) without(docs []document.Document) []document.Document {
 	return slices.DeleteFunc(docs, func(doc document.Document) bool { return l[doc.Key] != nil })
 }
 
+func (l lostErasures) keys() []document.Key { return document.Sorted(slices.Collect(maps.Keys(l))) }
+
+// An erasureSearch finds the erasures that a record's head lacks, and that no ruling has voided.
+type erasureSearch struct {
+	dir    directory
+	log    *progress.Log
+	record *trust.Record
+	// chain has at least the epoch that the record closes.
+	chain   *trust.Chain
+	mirrors []string
+	// The mirrors have patience to answer, but only grace once a quorum has.
+	patience, grace time.Duration
+}
+
+// withholdLost lists such documents in the seed in dir. That cannot wait until writes have resumed: a new replica fetches them at once.
+func (w *seedWriter) withholdLost(ctx context.Context, fenced *trust.Chain, record *trust.Record, result *audit.Result, dir string) error {
+	search := erasureSearch{
+		dir: w.dir, log: w.log, record: record, chain: fenced, patience: w.options.patience(), grace: documentsGrace,
+		mirrors: urlsOf(fenced.Current().Config.Mirrors.Members, w.options.Sources.SkipMirrors),
+	}
+	lost, err := search.run(ctx, result)
+	if err != nil {
+		return err
+	}
+	return document.WriteWithheld(archive.DocumentDir(dir), lost.keys())
+}
+
 // findLostErasures drafts the order, or adds to an earlier run's, which may have heard from other mirrors.
 func (d *documentsLeft) findLostErasures(ctx context.Context, result *audit.Result) (lostErasures, error) {
-	lost, record := lostErasures{}, d.opened.record
-	if !record.GivesUp() {
-		return lost, nil
-	}
 	drafted, err := durable.Load(d.dir.path(lostErasuresFile), client.ParseBundle)
 	if err != nil {
 		return nil, fmt.Errorf("%w: delete that file, to have it drafted again", err)
 	}
-	for _, change := range drafted {
+	search := erasureSearch{
+		dir: d.dir, log: d.log, record: d.opened.record, chain: d.nodes.chain(), patience: d.options.patience(), grace: d.options.patience(),
+		mirrors: slices.Compact(slices.Sorted(slices.Values(d.nodes.allMirrors()))),
+	}
+	lost, err := search.run(ctx, result)
+	if err != nil {
+		return nil, err
+	}
+	for _, change := range drafted { // which may have signatures
 		if op, erases := change.Op.(*entry.Erase); erases {
 			lost[erasure.Named(op)] = change
 		}
 	}
-	keys := d.passedOnAndGivenUp(ctx)
-	for _, doc := range result.Findings.Documents.Erased {
-		delete(keys, doc.Key())
-	}
-	maps.DeleteFunc(keys, func(k document.Key, _ bool) bool { return lost[k] != nil })
-	news := document.Sorted(slices.Collect(maps.Keys(keys)))
-	indexes := make([]uint64, len(news))
-	for i, k := range news {
-		indexes[i] = k.Index
-	}
-	known := len(lost)
-	for i, source := range result.Log.Tree.EntriesAt(indexes) {
-		k := news[i]
-		if source == nil && !erasure.GivenUp(d.nodes.chain(), k.Index) {
-			return nil, fmt.Errorf("entry %d, whose document the trustees had erased, could not be read", k.Index)
-		}
-		// A statement can erase only personal data, and an order evidence too.
-		marks := erasure.Marks(d.nodes.chain(), k, document.ParseUnlessRecord(source))
-		personal := slices.IndexFunc(marks, func(m rules.Mark) bool { return m.Kind == rules.MarkErased })
-		if personal < 0 {
-			continue
-		}
-		op := &entry.Erase{Holder: marks[personal].Holder, Index: k.Index, Document: k.Hash}
-		if fallen := result.Findings.Skipped(k.Index); fallen != nil && len(fallen.Skipped) == 0 {
-			op.Holder = entry.Pool // as in erasure.PoolsOrder
-		}
-		stamp := entry.Stamp{Seen: record.Head.Size + 1, Seq: 1} // the lowest that follows the record's own writes
-		lost[k] = &client.Change{Change: &entry.Change{Context: record.Context(), Stamp: stamp, Op: op}}
-	}
-	if err := ctx.Err(); err != nil || len(lost) == known {
-		return lost, err
+	if len(lost) <= len(drafted) {
+		return lost, nil
 	}
 	return lost, d.writeOrder(lost)
 }
 
-// passedOnAndGivenUp returns the head's documents whose erasure the trustees passed on, and whose erasure's entry the record gives up.
-func (d *documentsLeft) passedOnAndGivenUp(ctx context.Context) map[document.Key]bool {
-	ctx, cancel := context.WithTimeout(ctx, d.options.patience())
-	defer cancel()
-	record, chain := d.opened.record, d.nodes.chain()
-	closed := &chain.Epoch(record.Epoch - 1).Config
-	isGivenUp := func(e trust.Erasure) bool {
-		inHole := slices.ContainsFunc(record.Lost, func(h trust.Hole) bool { return h.First <= e.By && e.By < h.End })
-		return e.Index < record.Head.Size && (inHole || e.By >= record.Head.Size)
+// signs are what shows that a document was erased.
+type signs struct {
+	// marks are those that an audit saw.
+	marks []rules.Mark
+	// passedOn says that a statement names it, which can erase only personal data. withheld says that a seed here lists it.
+	passedOn, withheld bool
+}
+
+// run drafts an order for each such document. result is the record's audit.
+func (s erasureSearch) run(ctx context.Context, result *audit.Result) (lostErasures, error) {
+	f, known := result.Findings, map[document.Key]*signs{}
+	of := func(k document.Key) *signs {
+		if known[k] == nil {
+			known[k] = new(signs)
+		}
+		return known[k]
 	}
-	keys, shown := map[document.Key]bool{}, map[trust.Hash]int{}
+	for _, k := range s.withheldBefore() {
+		of(k).withheld = true
+	}
+	if s.record.GivesUp() {
+		for _, m := range s.seenAndNotVoided(f) {
+			seen := of(document.Key{Index: m.Index, Hash: m.Hash})
+			seen.marks = append(seen.marks, m)
+		}
+		for k := range s.passedOnAndGivenUp(ctx) {
+			of(k).passedOn = true
+		}
+	}
+	for _, doc := range f.Documents.Erased {
+		delete(known, doc.Key())
+	}
+	keys := slices.DeleteFunc(document.Sorted(slices.Collect(maps.Keys(known))), func(k document.Key) bool {
+		return s.givesUp(k.Index) || erasure.GivenUp(s.chain, k.Index) // No document is served without its entry.
+	})
+	indexes := make([]uint64, len(keys))
+	for i, k := range keys {
+		indexes[i] = k.Index
+	}
+	lost := lostErasures{}
+	for i, source := range result.Log.Tree.EntriesAt(indexes) {
+		k := keys[i]
+		if source == nil {
+			return nil, fmt.Errorf("reading the entry of a document that had been erased: %w", &provenlog.MissingEntry{Index: k.Index})
+		}
+		fallen := f.Skipped(k.Index)
+		if op := known[k].order(k, erasure.Marks(s.chain, k, document.ParseUnlessRecord(source)), fallen != nil && len(fallen.Skipped) == 0); op != nil {
+			stamp := entry.Stamp{Seen: s.record.Head.Size + 1, Seq: 1} // the lowest that follows the record's own writes
+			lost[k] = &client.Change{Change: &entry.Change{Context: s.record.Context(), Stamp: stamp, Op: op}}
+		}
+	}
+	return lost, ctx.Err()
+}
+
+// order returns what erases document k again, or nil if the signs are of nothing that erased it.
+// It has these erasure.Marks, and isSetAside says that all of its entry is quarantined.
+func (s *signs) order(k document.Key, marks []rules.Mark, isSetAside bool) *entry.Erase {
+	if isSetAside && len(marks) > 0 {
+		marks = append(marks, erasure.PoolsOrder(k))
+	}
+	i := slices.IndexFunc(marks, func(m rules.Mark) bool {
+		return slices.Contains(s.marks, m) || s.passedOn && m.Kind == rules.MarkErased
+	})
+	if i < 0 && (!s.withheld || len(marks) == 0) {
+		return nil
+	}
+	op := &entry.Erase{Holder: marks[max(i, 0)].Holder, Index: k.Index, Document: k.Hash}
+	if isSetAside {
+		op.Holder = entry.Pool // Its parties may not exist.
+	}
+	return op
+}
+
+func (s erasureSearch) givesUp(index uint64) bool {
+	return index >= s.record.Head.Size || slices.ContainsFunc(s.record.Lost, func(h trust.Hole) bool { return h.First <= index && index < h.End })
+}
+
+// closedEpochs are those from the last recovery, or the founding, up to the record, newest first.
+func (s erasureSearch) closedEpochs() (epochs []uint64) {
+	for n := s.record.Epoch - 1; ; n-- {
+		if epochs = append(epochs, n); s.chain.Epoch(n).Record.Kind != trust.Upkeep {
+			return epochs
+		}
+	}
+}
+
+// withheldBefore returns what the last recovery's seed here withholds, and this one's, if it is written.
+func (s erasureSearch) withheldBefore() (keys []document.Key) {
+	last := s.dir.path(fmt.Sprint(keptPrefix, slices.Min(s.closedEpochs())))
+	for _, home := range []string{last, string(s.dir)} {
+		listed, err := document.ReadWithheld(archive.DocumentDir(filepath.Join(home, workdir.SeedDir)))
+		if err != nil {
+			s.log.Printf("WARNING: documents whose erasure was given up may be served again: %v", err)
+		}
+		keys = append(keys, listed...)
+	}
+	return keys
+}
+
+// seenAndNotVoided returns the marks of the erasures that were valid in the last audit here before the loss, but for those that f quarantines.
+func (s erasureSearch) seenAndNotVoided(f *findings.Findings) (marks []rules.Mark) {
+	for _, epoch := range s.closedEpochs() {
+		dir := workdir.ProgressBeforeLoss(string(s.dir), epoch)
+		before, err := saved.ReadWithoutState(dir)
+		if err != nil {
+			if !errors.Is(err, fs.ErrNotExist) {
+				s.log.Printf("WARNING: the progress in %s does not show which erasures it had seen, and some may have been given up: %v", dir, err)
+			}
+			continue
+		}
+		fallen := map[entry.Erase]bool{}
+		for index, op := range f.SkippedErasures() {
+			// One that was quarantined then too left no mark, and the same may have been logged again.
+			if index < before.Size && before.Ledger.Find(index) == nil {
+				fallen[*op] = true
+			}
+		}
+		for _, m := range before.Erasures {
+			if !fallen[entry.Erase{Holder: m.Holder, Index: m.Index, Document: m.Hash}] {
+				marks = append(marks, m)
+			}
+		}
+	}
+	return marks
+}
+
+// passedOnAndGivenUp returns the documents whose erasure the trustees passed on, and whose erasure's entry the record gives up.
+func (s erasureSearch) passedOnAndGivenUp(ctx context.Context) map[document.Key]bool {
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	defer cancel()
+	closed := &s.chain.Epoch(s.record.Epoch - 1).Config
+	enough := max(2, closed.Mirrors.Quorum)
+	keys, shown, answered := map[document.Key]bool{}, map[trust.Hash]int{}, 0
 	var mu sync.Mutex
-	take := func(s *trust.Erasures) {
+	take := func(statement *trust.Erasures) {
 		mu.Lock()
 		defer mu.Unlock()
 		// The keys of retired trustees may be loose. An honest mirror took their statement while they were in office.
-		if shown[s.Digest()]++; s.Epoch >= record.Epoch || closed.Approved(s) != nil && shown[s.Digest()] < max(2, closed.Mirrors.Quorum) {
+		digest := statement.Digest()
+		if shown[digest]++; statement.Epoch >= s.record.Epoch || closed.Approved(statement) != nil && shown[digest] < enough {
 			return
 		}
-		for _, e := range s.List {
-			if isGivenUp(e) {
+		for _, e := range statement.List {
+			if s.givesUp(e.By) {
 				keys[document.Key{Index: e.Index, Hash: e.Document}] = true
 			}
 		}
 	}
 	var asking sync.WaitGroup
-	for _, url := range slices.Compact(slices.Sorted(slices.Values(d.nodes.allMirrors()))) {
+	for _, url := range s.mirrors {
 		asking.Go(func() {
-			if err := mirror.EachStatement(ctx, url, chain, take); err != nil {
-				d.log.Printf("WARNING: %s did not show which erasures the trustees had passed on, and some may have been given up: %v", url, err)
+			if err := mirror.EachStatement(ctx, url, s.chain, take); err != nil {
+				s.log.Printf("WARNING: %s did not show which erasures the trustees had passed on, and some may have been given up: %v", url, err)
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if answered++; answered == enough {
+				time.AfterFunc(s.grace, cancel)
 			}
 		})
 	}
@@ -123,7 +268,7 @@ func (d *documentsLeft) passedOnAndGivenUp(ctx context.Context) map[document.Key
 // writeOrder leaves out what one bundle has no room for. The next run drafts that, once these are saved.
 func (d *documentsLeft) writeOrder(lost lostErasures) error {
 	var order client.Bundle
-	for _, k := range document.Sorted(slices.Collect(maps.Keys(lost))) {
+	for _, k := range lost.keys() {
 		order = append(order, lost[k])
 	}
 	return d.dir.write(lostErasuresFile, order[:min(len(order), client.MaxBundleChanges)].Marshal())
@@ -151,9 +296,22 @@ func (d *documentsLeft) awaitErasures(ctx context.Context, result *audit.Result)
 			return err
 		}
 	}
-	return &Unfinished{fmt.Sprintf("epoch %d is open and replicas can start, but it gives up the erasures of %d documents that the trustees had passed on to the mirrors. "+
-		"Replicas may fetch those from a backup until they are erased again. Have the trustees sign %s with `cadastre change sign --trust %s`, "+
-		"submit it with `cadastre change submit`, and run the same command again. A holder that refuses orders must erase its own. "+
-		"If a stolen key made those erasures, and the documents are to stay, delete %s",
-		d.opened.record.Epoch, len(left), order, trustFile, d.dir.path(documentsOwed))}
+	return &Unfinished{fmt.Sprintf("epoch %d is open and replicas can start, but its log lacks the erasures of %d documents, which were given up. %s "+
+		"Have the trustees sign %s with `cadastre change sign --trust %s`, submit it with `cadastre change submit`, and run the same command again. "+
+		"A holder that refuses orders must erase its own. "+
+		"If a stolen key made those erasures, and the documents are to stay, delete %s, delete %s in the seed and in each replica's data, and restart the replicas",
+		d.opened.record.Epoch, len(left), d.describeWithheld(left), order, trustFile, d.dir.path(documentsOwed), withheldFile)}
+}
+
+// describeWithheld says whether replicas serve those documents. A mirror may have shown its statement only after the seed was written.
+func (d *documentsLeft) describeWithheld(left lostErasures) string {
+	withheld, _ := document.ReadWithheld(archive.DocumentDir(d.dir.path(workdir.SeedDir))) // The search has warned of a failure.
+	unlisted := maps.Clone(left)
+	for _, k := range withheld {
+		delete(unlisted, k)
+	}
+	if len(unlisted) > 0 {
+		return fmt.Sprintf("The seed does not withhold %d of them, so replicas may serve those until they are erased again.", len(unlisted))
+	}
+	return "Replicas that start from the seed withhold them."
 }

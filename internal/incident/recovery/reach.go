@@ -105,9 +105,13 @@ func (n *newNodes) earlierMirrors(ctx context.Context) []string {
 	return n.readAt(cosigners.Tell(ctx, n.view.client, n.opened.verified.Chain, cosigners.Dropped(n.opened.verified.Chain, dropped)))
 }
 
-func (n *newNodes) readAt(mirrors []trust.Cosigner) (urls []string) {
+func (n *newNodes) readAt(mirrors []trust.Cosigner) []string {
+	return urlsOf(mirrors, n.view.sources.SkipMirrors)
+}
+
+func urlsOf(mirrors []trust.Cosigner, skipped []string) (urls []string) {
 	for _, m := range mirrors {
-		if m.URL != "" && !slices.Contains(n.view.sources.SkipMirrors, m.Name) {
+		if m.URL != "" && !slices.Contains(skipped, m.Name) {
 			urls = append(urls, m.URL)
 		}
 	}

@@ -191,6 +191,15 @@ func ReadReplay(dir string) (*replay.Result, error) {
 	return s.Replay, nil
 }
 
+// ReadWithoutState is ReadReplay for a reader of verdicts and erasures.
+func ReadWithoutState(dir string) (*replay.Result, error) {
+	s, err := readBy(replay.LoadWithoutState, dir, workdir.ProgressFile)
+	if err != nil {
+		return nil, err
+	}
+	return s.Replay, nil
+}
+
 // Prefetch starts to read the progress in dir, which is large, and returns a function that waits for it.
 func Prefetch(load ReplayLoader, dir string) func() (*Progress, error) {
 	read := sync.OnceValues(func() (*Progress, error) { return readWithNamed(load, dir) })
@@ -209,7 +218,9 @@ func (s *Progress) KeepBeforeLoss(dir string, f *findings.Findings, head *stitch
 			return nil
 		}
 		// The entries were only out of reach, and a later loss needs a later state.
-		return durable.RemoveAll(kept)
+		if err := durable.RemoveAll(kept); err != nil {
+			return err
+		}
 	}
 	size := Size(dir)
 	if size == 0 || !lacksEntries && size <= f.Head.Size {

@@ -51,7 +51,8 @@ func (r *Reconciler) decide(g *reading, saved Saved) (d decisions) {
 	// A node that was cut off may have listed a document for an erasure that it does not yet know to be saved.
 	current := cursor >= min(g.horizon, logSize)
 	for k, q := range open {
-		listed := r.config.Documents.Erased(k)
+		// The log cannot bear out a lost erasure, so that only waits for another.
+		listed := r.config.Documents.Erased(k) && !r.config.Documents.LostErasure(k)
 		if k.Index >= saved.Size {
 			// Mirrors will ask a replica for the documents of its open round.
 			if listed && (saved.Marked != nil || k.Index >= logSize) {
