@@ -80,3 +80,6 @@ func skippedURLs(chain *trust.Chain, names []string) (urls []string) {
 func locationsBut(f *findings.Findings, skipped []string) []string {
 	return slices.DeleteFunc(slices.Clone(f.Locations), func(location string) bool { return slices.Contains(skipped, location) })
 }
+
+// MissingOrUnread adds to the error of a reading that lacked an entry the sources that may yet hold it.
+func (d *Check) MissingOrUnread(err error) error { return d.copies.MissingOrUnread(err) }

@@ -121,9 +121,32 @@ func (d *documentsLeft) seekDocuments(ctx context.Context, f *findings.Findings)
 		return nil, err
 	}
 	result, err := d.documentsToFinish(ctx, f, in)
-	if err == nil {
-		d.lost, err = d.findLostErasures(ctx, result)
+	if err != nil {
+		return nil, err
 	}
+	sought, err := d.seekIn(ctx, result, in)
+	// The seed proves the head by its hashes alone, so a slow source may have been passed over that alone has the entries.
+	if _, missing := errors.AsType[*provenlog.MissingEntry](err); missing {
+		d.log.Printf("waiting longer for the sources, since those that answered lack some entries")
+		if result, err = d.reopenPatiently(ctx, result, nil); err != nil {
+			return nil, err
+		}
+		sought, err = d.seekIn(ctx, result, in)
+	}
+	return sought, result.Documents.MissingOrUnread(err)
+}
+
+// reopenPatiently opens a result's sources again, and some more.
+func (d *documentsLeft) reopenPatiently(ctx context.Context, result *audit.Result, more []string) (*audit.Result, error) {
+	sources := d.documentSources()
+	sources.Locations, sources.Patient = append(sources.Locations, more...), true
+	return audit.ReopenDocuments(ctx, d.nodes.chain(), result.Findings, sources, result)
+}
+
+// seekIn is seekDocuments, beginning with the sources that a result has open.
+func (d *documentsLeft) seekIn(ctx context.Context, result *audit.Result, in reach) (_ *audit.Result, err error) {
+	f := result.Findings
+	d.lost, err = d.findLostErasures(ctx, result)
 	if err != nil || !f.DocumentsPending && f.DocumentsUnread == 0 {
 		return result, err
 	}
@@ -142,9 +165,7 @@ func (d *documentsLeft) seekDocuments(ctx context.Context, f *findings.Findings)
 	}
 	if f.DocumentsUnread > 0 || f.DocumentsMissing > 0 && slices.ContainsFunc(mirrors, isUnasked) {
 		d.log.Printf("looking again for %d documents that could not be read", f.DocumentsUnread+f.DocumentsMissing)
-		sources := d.documentSources()
-		sources.Locations, sources.Patient = append(sources.Locations, mirrors...), true
-		if result, err = audit.ReopenDocuments(ctx, d.nodes.chain(), f, sources, result); err != nil {
+		if result, err = d.reopenPatiently(ctx, result, mirrors); err != nil {
 			return nil, err
 		}
 		if err := d.checkDocuments(ctx, result, in); err != nil {

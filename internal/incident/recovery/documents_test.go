@@ -18,9 +18,11 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/certificates"
 	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/testenv"
 )
 
@@ -283,5 +285,26 @@ func TestAMirrorThatHasLostItsDocumentsSinceTheAuditIsBlamed(t *testing.T) {
 	i := slices.IndexFunc(f.Sources, func(src findings.Source) bool { return src.Name == s.mirrors[0].url })
 	if f.Sources[i].BadDocuments != f.Documents.Checked {
 		t.Errorf("it is blamed for %d of %d documents", f.Sources[i].BadDocuments, f.Documents.Checked)
+	}
+}
+
+// The seed proves the head by its hashes, and has only the last entries.
+func TestAFurtherRunWaitsForSlowMirrorsThatAloneHaveTheEntries(t *testing.T) {
+	testenv.Slow(t)
+	s := generate(t, history.Standard, segment.ChunkSize).started()
+	s.options.Sources.Locations = nil
+	s.recoverUntil("replicas can start")
+	s.check(os.RemoveAll(s.file(workdir.CopyDir)))
+	for _, m := range s.mirrors {
+		honest := *m.handler.Load()
+		m.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/archive/checkpoint" || sleep.For(r.Context(), 4*time.Second) {
+				honest.ServeHTTP(w, r)
+			}
+		}))
+	}
+	s.recover()
+	if f := must(findings.Read(s.options.Dir)); f.DocumentsPending || f.DocumentsMissing+f.DocumentsUnread > 0 {
+		t.Errorf("%d documents are missing, %d unread, and pending: %t", f.DocumentsMissing, f.DocumentsUnread, f.DocumentsPending)
 	}
 }
