@@ -157,9 +157,9 @@ func (l *Ledger) ordered(k document.Key, marks []rules.Mark, size uint64) (best 
 	for _, r := range l.requests[k] {
 		switch {
 		case r.index >= size:
-		case r.mark.Kind == rules.MarkErasedByOrder || l.passed.has(l.chain, k, r):
+		case r.mark.Kind == rules.MarkErasedByOrder:
 			best = max(best, l.standingOf(r, marks))
-		case l.alleged.has(l.chain, k, r):
+		case l.passed.has(l.chain, k, r) || l.alleged.has(l.chain, k, r): // A ruling may yet void it.
 			best = max(best, min(alleged, l.standingOf(r, marks)))
 		}
 	}
