@@ -3,6 +3,7 @@ package erasure
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +11,9 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/store/archive/erasure"
 	"meridian.example/cadastre/internal/testenv"
 )
 
@@ -100,8 +104,11 @@ func TestARecoveryWithTheOperatorsKeyEndsThoughADocumentIsNowhere(t *testing.T) 
 
 func TestKnownIssueAVoidedErasureThatWasPassedOnLosesItsDocument(t *testing.T) {
 	s, erase := voidPassedErasure(t)
-	f := site.Must(findings.Read(s.AuditDir))
-	if f.DocumentsMissing > 0 {
+	keepsIt := func(n *cluster.Node) bool {
+		_, err := document.NewDir(archive.DocumentDir(n.Dir)).Get(erasure.Named(erase))
+		return err == nil
+	}
+	if !slices.ContainsFunc(slices.Concat(s.Mirrors, s.Replicas), keepsIt) {
 		t.Skipf("known issue: the erasure is void, and no node has the document of entry %d", erase.Index)
 	}
 	trustee := s.Trustees()[0]
