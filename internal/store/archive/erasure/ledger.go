@@ -157,9 +157,9 @@ func (l *Ledger) ordered(k document.Key, marks []rules.Mark, size uint64) (best 
 	for _, r := range l.requests[k] {
 		switch {
 		case r.index >= size:
-		case r.mark.Kind == rules.MarkErasedByOrder:
+		case r.mark.Kind == rules.MarkErasedByOrder || l.passed.has(l.chain, k, r):
 			best = max(best, l.standingOf(r, marks))
-		case l.passed.has(l.chain, k, r) || l.alleged.has(l.chain, k, r): // A ruling may yet void it.
+		case l.alleged.has(l.chain, k, r):
 			best = max(best, min(alleged, l.standingOf(r, marks)))
 		}
 	}

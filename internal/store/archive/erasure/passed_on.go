@@ -115,7 +115,7 @@ func (r *Reconciler) Waiting() ([]trust.Erasure, error) {
 		var first standing
 		i := slices.IndexFunc(asked, func(r request) bool {
 			first = g.ledger.standingOf(r, marks)
-			return r.mark.Kind == rules.MarkErased && first != falls && !g.ledger.passed.has(saved.Chain, k, r)
+			return r.mark.Kind == rules.MarkErased && first != falls
 		})
 		g.ledger.mu.Unlock()
 		if i >= 0 && first == mayStand {
