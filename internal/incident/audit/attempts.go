@@ -3,11 +3,16 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"time"
 
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
 )
 
@@ -37,36 +42,61 @@ func (b bounds) after(err error) bounds {
 	return b
 }
 
+// outlasts says how many outages an audit waits out, and each for how long. A node can cause a replay each time that it comes and goes.
+func (p Purpose) outlasts() (outages int, patience time.Duration) {
+	switch {
+	case p.isMonitors(): // Its next turn tries again, and its alarms must not wait.
+		return 1, 0
+	case p == BeforeFence || p == ForRecovery: // A hostile mirror must not hold these up for long.
+		return 1, outagePatience
+	}
+	return 8, outagePatience
+}
+
 // examineWidely tries again with more sources, or from an earlier start, for as long as either could help. Only an audit
 // keeps waypoints and notes: a recovery waits for nothing that it does not need.
 func (a *Auditor) examineWidely(ctx context.Context, s *settle.Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
-	var awaitedSlow, reopened bool
-	once := func(done *bool, widen func() bool) bool {
-		was := *done
-		*done = true
-		return !was && widen()
-	}
-	for within := unbounded; ; {
-		var r *Result
-		err := a.withinMemory(ctx, s.Head.Tree.Size(), func(ctx context.Context) (err error) {
-			e := &examination{Auditor: a, bounds: within, r: a.begin(s), drafted: drafted, keepWaypoints: keepWaypoints}
-			r, err = e.run(ctx)
-			return err
-		})
-		_, refused := errors.AsType[*findings.Refusal](err)
-		hasHoles := err == nil && len(r.Holes) > 0
-		switch tighter := within.after(err); {
+	within, awaitedSlow := unbounded, false
+	outages, patience := a.Purpose.outlasts()
+	for {
+		r, holes, err := a.attempt(ctx, &examination{Auditor: a, bounds: within, r: a.begin(s), drafted: drafted, keepWaypoints: keepWaypoints})
+		if errors.Is(err, ErrMemory) || ctx.Err() != nil {
+			return r, err
+		}
 		// What seems lost may be in a source that was only slow.
-		case (refused || hasHoles || errors.Is(err, errOtherHoles)) && once(&awaitedSlow, func() bool { return a.Search().AwaitSlowSources(ctx, s) }):
+		if _, refused := errors.AsType[*findings.Refusal](err); !awaitedSlow && (refused || len(holes) > 0 || errors.Is(err, errOtherHoles)) {
+			if awaitedSlow = true; a.Search().AwaitSlowSources(ctx, s) {
+				continue
+			}
+		}
 		// Or every node may have been away for a moment of a long download.
-		case hasHoles && once(&reopened, func() bool { return a.Search().ReopenAfterOutage(ctx, s, r.Holes) }):
+		if outages > 0 && a.Search().ReopenAfterOutage(ctx, s, holes, patience) {
+			outages, awaitedSlow = outages-1, false
+			continue
+		}
+		tighter := within.after(err)
+		switch {
+		case errors.Is(err, replay.ErrGap) && len(holes) > 0:
+			return nil, s.Copies.OrUnread(fmt.Errorf("no source gave %s: run again once the mirrors answer, or give a copy of the log as a --source", findings.FirstFewSpans(provenlog.SpansOf(holes))))
 		case tighter == within:
 			return r, s.Copies.MissingOrUnread(err)
 		case tighter.afresh != within.afresh:
-			within, a.From = tighter, nil
+			a.From = nil
 		default:
-			within = tighter
 			a.Log.Printf("going further back, since %v", err)
 		}
+		within = tighter
 	}
+}
+
+// attempt runs an examination. Even if that fails, it returns the entries that no source gave it.
+func (a *Auditor) attempt(ctx context.Context, e *examination) (r *Result, holes merkle.Holes, err error) {
+	err = a.withinMemory(ctx, e.r.Head.Tree.Size(), func(ctx context.Context) (err error) {
+		r, err = e.run(ctx)
+		return err
+	})
+	if e.r.Log != nil {
+		holes = e.r.Log.NewHoles()
+	}
+	return r, holes, err
 }

@@ -50,7 +50,7 @@ func (a *Auditor) StockUp(ctx, wanted context.Context, s *settle.Standing) {
 	})
 }
 
-const outagePatience, outagePause = time.Minute, 2 * time.Second
+const outagePatience, outagePause = time.Minute, settle.OutagePause
 
 // throughOutages repeats a fetch until it misses nothing, so that a mirror's restart does not leave the link idle until the ruling comes.
 // It gives up once it has gained nothing for outagePatience. The replay then meets the failure again, and can go to another base.

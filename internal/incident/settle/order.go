@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -15,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 
@@ -152,28 +154,58 @@ func (q *Search) AwaitSlowSources(ctx context.Context, s *Standing) bool {
 	return true
 }
 
-// ReopenAfterOutage reports whether a node that failed to give the first of these holes gives it now. Then s has the sources as they are now.
-func (q *Search) ReopenAfterOutage(ctx context.Context, s *Standing, holes merkle.Holes) bool {
-	first := provenlog.SpansOf(holes)[0]
-	if !slices.ContainsFunc(s.Copies.Opened, func(src *provenlog.Source) bool {
-		unread, _ := src.Unread()
-		return src.Remote && slices.ContainsFunc(unread, func(u stitch.Span) bool { return u.First < first.End && first.First < u.End })
-	}) {
-		return false
-	}
-	copies := q.openCopies(ctx, s.Heard, pass{patient: s.Copies.Given.Patient}, s.Copies.Given.Blanks)
-	tree := copies.Pool.Prove(s.Head.Tree.Size(), s.Head.Tree.Root(), stitch.Quick)
-	if tree == nil || len(copies.Unopened) > len(s.Copies.Unopened) {
-		return false
-	}
-	for i, src := range copies.Opened {
-		if src.Remote && tree.NewReader().Check(i, first.First/stitch.ChunkSize) == stitch.True {
-			q.Log.Printf("%s now gives entry %d, which no source gave before: going over the log again", src.Name(), first.First)
-			s.Copies, s.Head.Tree = copies, tree
-			return true
+// OutagePause is the time between two tries to reach a node that has gone away.
+const OutagePause = 2 * time.Second
+
+// ReopenAfterOutage reports whether a node that failed to give some of these holes gives them now. Then s has the sources as they are now.
+// It waits, for up to patience, only while such a node cannot even be opened. One that answers, and still fails at those entries, is not away.
+func (q *Search) ReopenAfterOutage(ctx context.Context, s *Standing, holes merkle.Holes, patience time.Duration) bool {
+	var failed []string
+	var unread []stitch.Span
+	for _, hole := range provenlog.SpansOf(holes) {
+		for _, u := range s.Copies.UnreadIn([]stitch.Span{hole}) {
+			if archive.IsURL(u.Name) {
+				failed, unread = append(failed, u.Name), append(unread, hole)
+			}
 		}
 	}
-	return false
+	if len(unread) == 0 {
+		return false
+	}
+	// The first may be lost for good, and an outage takes all that was still to be read.
+	wanted := slices.Compact([]uint64{unread[0].First / stitch.ChunkSize, (unread[len(unread)-1].End - 1) / stitch.ChunkSize})
+	for began, isFirst := time.Now(), true; ; isFirst = false {
+		copies := q.openCopies(ctx, s.Heard, pass{patient: s.Copies.Given.Patient}, s.Copies.Given.Blanks)
+		if tree := copies.Pool.Prove(s.Head.Tree.Size(), s.Head.Tree.Root(), stitch.Quick); tree != nil {
+			if src := nodeThatGives(copies, tree, wanted); src != nil {
+				q.Log.Printf("%s now gives entries that no source gave before: going over the log again", src.Name())
+				s.Copies, s.Head.Tree = copies, tree
+				return true
+			}
+		}
+		away := slices.IndexFunc(failed, func(name string) bool {
+			return !slices.ContainsFunc(copies.Opened, func(src *provenlog.Source) bool { return src.Name() == name })
+		})
+		if away < 0 || time.Since(began) >= patience {
+			return false
+		}
+		if isFirst {
+			q.Log.Printf("%s went away before it gave %s: waiting up to %v for it", failed[away], unread[away], patience)
+		}
+		if !sleep.For(ctx, OutagePause) {
+			return false
+		}
+	}
+}
+
+// nodeThatGives returns one that has any of these chunks of a tree, or nil.
+func nodeThatGives(copies *provenlog.Copies, tree *stitch.Tree, chunks []uint64) *provenlog.Source {
+	for i, src := range copies.Opened {
+		if src.Remote && slices.ContainsFunc(chunks, func(n uint64) bool { return tree.NewReader().Check(i, n) == stitch.True }) {
+			return src
+		}
+	}
+	return nil
 }
 
 // landmarks returns the checkpoints that most of the witnesses retain, so that
