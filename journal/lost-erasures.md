@@ -44,7 +44,7 @@ Until the order is saved, a backup of a new replica lacks the document, and exit
 
 - An erasure that no statement and no audit in that directory shows. [No fix exists](bugs/depot-lost-erasure-is-undone.md).
 - A directory keeps the last progress from before its first lasting loss in an epoch. An erasure that only a later audit saw, beside that hole, is forgotten if it is lost too.
-- The list travels with the seed. A replica of an earlier release ignores it, and one that is started with no seed lacks it.
+- The list travels with the seed. A replica of an earlier release ignores it, and one that is started with no seed lacks it. A further recovery in another directory drops it.
 - A mirror that was not started from the seed gives such a document to the trustees, the operators and the log key, as it does any that only its holder has erased.
 
 `TestADocumentIsServedExactlyIfEveryKnownErasureOfItWasVoided` mixes erasures, audits, passings-on, rulings, cuts and holes over two recoveries, and compares what a replica serves with a small model.

@@ -13,7 +13,7 @@
 A model that tested this proof found a case that it does not cover. The mirrors keep the trustees' signed statement, which names the lost entry and the document. A recovery still restores the document from a backup, or from a mirror that was down, and it is served. 0.13.0 does the same.
 
 That case is [fixed](recovery-backup-undoes-a-passed-on-erasure.md).
-A directory that audited before the loss has also seen the erasure, and a recovery there makes no use of that.
+A directory that audited before the loss has also seen the erasure, and a recovery there [now makes use of that](listed-recovery-undoes-an-erasure-that-it-saw.md).
 
 ## Why no fix exists
 

@@ -25,4 +25,4 @@ Every node holds the same log and the same statement of the trustees in both. In
 
 Only a person can tell the two apart, and the order to erase again is that person's word. To let the trustees' statement excuse the document would choose the second history for all.
 
-It is an accepted limit, which `TestNoBackupPassesForWholeWhileAVoidedErasureHasCostADocument` keeps.
+`TestNoBackupPassesForWholeWhileAVoidedErasureHasCostADocument` keeps those alarms. The loss itself is [an open bug](core-voided-erasure-loses-the-document.md).

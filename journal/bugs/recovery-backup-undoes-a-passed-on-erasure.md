@@ -8,6 +8,6 @@
 
 **Fix.** A recovery that gives anything up reads those statements. It restores none of their documents, drafts an order to erase each again, and exits 6 until that is saved. It drafts only for personal data, and believes retired trustees only if a quorum of mirrors keeps their statement. Keys at hand do not sign the order, since the erasure may be a thief's.
 
-**What is left.** Until the order is saved, a replica that can read the backup may fetch the document, and serve it to those who could read it before. To close that, every node would have to erase on a statement with no entry behind it.
+**What is left.** Until the order is saved, a replica that can read the backup may fetch the document, and serve it to those who could read it before. To close that, every node would have to erase on a statement with no entry behind it. That guess was wrong, and this is [since fixed](listed-passed-on-erasure-is-served-from-a-backup.md).
 
 **Test.** `TestARecoveryIsUnfinishedUntilALostErasureThatWasPassedOnIsOrderedAgain`, seen failing.
