@@ -10,6 +10,6 @@
 
 By reading, there was a gap in keeping that progress. If an older one was left from entries that had only been out of reach, the audit that met a real loss deleted it, and kept none in its place. It now does both.
 
-**Test.** `TestALostErasureThatAnAuditSawWithholdsItsDocumentUntilTheOperatorReleasesIt` and `TestADocumentIsServedExactlyIfEveryKnownErasureOfItWasVoided`, both seen failing.
+**Test.** `TestALostErasureThatAnAuditSawWithholdsItsDocumentUntilTheOperatorReleasesIt` and `TestADocumentIsServedExactlyIfEveryKnownErasureOfItWasVoided`, both seen failing. The gap has `TestALossKeepsTheLastProgressInThePlaceOfOneFromAnEarlierOutage`.
 
 **Cost.** Such a recovery exits 6 until the order is saved.
