@@ -58,7 +58,7 @@ type reconcileFlags struct {
 }
 
 // reconcileLosses are the values of --accept-loss that an import does not have.
-var reconcileLosses = []string{reconcile.LossGaps, reconcile.LossLarge, reconcile.LossMissing, reconcile.LossNewer}
+var reconcileLosses = []string{reconcile.LossSource, reconcile.LossGaps, reconcile.LossLarge, reconcile.LossMissing, reconcile.LossNewer}
 
 func reconcileCommand() *cobra.Command {
 	var flags reconcileFlags
@@ -71,8 +71,8 @@ changes that the custodian signs, with the registrar where that is needed. Runni
 If the files leave open which of the registry's holders one of theirs is, nothing is sent. The questions
 are written to the file that --answers names: answer them there, and run the same command again.
 
-A holder that signs for itself is never touched. The exit status is 4 if the dump differs
-there, 2 if a change is refused, and 3 if an outcome is unknown.`,
+A holder that signs for itself is never touched. The exit status is 3 if an outcome
+is unknown, or else 2 if a change is refused, or else 4 if the dump differs for such a holder.`,
 		Example: "  cadastre reconcile delegated-extended.gz registry.db.gz --trust trust --key custodian.key --key registrar.key --dry-run",
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    flags.run,
@@ -138,7 +138,7 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	}
 	r := newReconciliation(view.Checkpoint, plan, f.dryRun)
 	r.NotKept = dump.Report.Lost
-	err = f.checkDecided(plan)
+	err = plan.Check(f.files)
 	if err == nil && !f.dryRun && len(plan.Steps) > 0 {
 		err = r.send(cmd, c, plan, keys)
 	}
@@ -185,21 +185,6 @@ func (f *reconcileFlags) ask(cmd *cobra.Command, at checkpoint.Number, answers *
 			fmt.Fprintf(w, "There are %d more.\n", len(open)-shown)
 		}
 	}))
-}
-
-// checkDecided stops a plan that would lose or publish what no flag allows.
-func (f *reconcileFlags) checkDecided(plan *reconcile.Plan) error {
-	unless := func(accepted string, err error) error {
-		if slices.Contains(f.files.AcceptLoss, accepted) {
-			return nil
-		}
-		return err
-	}
-	return errors.Join(
-		unless(reconcile.LossLarge, plan.Losses.Check()),
-		unless(reconcile.LossNewer, plan.CheckAge()),
-		unless(reconcile.LossMissing, plan.Losses.CheckWhole()),
-		plan.CheckPublished(f.files.Publish))
 }
 
 // readBoth replays the log while it reads the files, which takes one core about as long.
@@ -263,11 +248,16 @@ func (r *reconciliation) send(cmd *cobra.Command, c *client.Client, plan *reconc
 
 // leftOver returns an error if the registry still differs from the dump.
 func (r *reconciliation) leftOver() error {
-	switch {
+	alarm := fmt.Sprintf("ALARM: the dump has %d difference(s) for holders that sign for themselves; none was applied", len(r.Alarms))
+	refused := fmt.Sprintf("%d change(s) are refused, and %d wait", len(r.Refused), r.Waiting)
+	// An alarm lasts until the old database is corrected, so its status would hide every refusal in that time.
+	switch isRefused := len(r.Refused)+r.Waiting > 0; {
+	case isRefused && len(r.Alarms) > 0:
+		return differenceError{fmt.Errorf("%s. %s", refused, alarm), output.StatusRefused}
+	case isRefused:
+		return differenceError{errors.New(refused), output.StatusRefused}
 	case len(r.Alarms) > 0:
-		return differenceError{fmt.Errorf("ALARM: the dump has %d difference(s) for holders that sign for themselves; none was applied", len(r.Alarms)), output.StatusFound}
-	case len(r.Refused)+r.Waiting > 0:
-		return differenceError{fmt.Errorf("%d change(s) are refused, and %d wait", len(r.Refused), r.Waiting), output.StatusRefused}
+		return differenceError{errors.New(alarm), output.StatusFound}
 	}
 	return nil
 }

@@ -219,7 +219,7 @@ func TestTheRegistryRecoversFromAStolenCustodianKey(t *testing.T) {
 	s.run(1, "custodian bind"+trustees, "was stolen")
 
 	s.run(0, "key new second.key")
-	s.run(0, "custodian bind second.key --out appointment", "2 holder")
+	s.run(0, "custodian bind second.key --out appointment", "3 holder") // with the one that stands for the old database
 	for n := 1; n <= 3; n++ {
 		s.run(2, "custodian submit appointment")
 		s.run(0, fmt.Sprintf("custodian sign appointment --yes --key keys/trustee-%d.key", n))

@@ -39,7 +39,9 @@ func TestReconcilingStopsAtWhatNobodyDecided(t *testing.T) {
 
 	s.write("db", customer+"descr: Jo Doe, 1 High Street\n"+route)
 	s.run(1, command, "--omit descr", "0 were saved")
+	s.run(0, command+" --omit descr", "calls for 1 changes", "1 set-fields") // which keeps the flag
 	s.run(0, command+" --omit descr", "calls for 0 changes")
+	s.run(1, command, "an earlier run left out", "0 were saved")
 	s.run(0, command+" --publish descr --dry-run", "1 edit-record")
 
 	s.write("db", customer+"\n")
@@ -102,7 +104,8 @@ func TestReconcilingSendsASaleInAGroup(t *testing.T) {
 	front := s.Mock("127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		var sent api.SubmitRequest
-		if json.Unmarshal(body, &sent) == nil && len(sent.Changes) > 1 && sent.Changes[0].Group != 0 && sent.Changes[0].Group == sent.Changes[1].Group {
+		// The first change keeps the dump's dates.
+		if json.Unmarshal(body, &sent) == nil && len(sent.Changes) > 2 && sent.Changes[1].Group != 0 && sent.Changes[1].Group == sent.Changes[2].Group {
 			grouped.Store(true)
 		}
 		r.Body = io.NopCloser(bytes.NewReader(body))
@@ -112,7 +115,7 @@ func TestReconcilingSendsASaleInAGroup(t *testing.T) {
 	s.write("db", "route: 10.2.0.0/22\norigin: AS64500\n\n% end of dump\n")
 	s.run(0, "reconcile later db --accept-loss large --replica "+front+custodian+registrar, "1 transfer")
 	if !grouped.Load() {
-		t.Error("no request begins with a group")
+		t.Error("the sale is in no group")
 	}
 }
 

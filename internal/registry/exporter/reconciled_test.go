@@ -22,7 +22,10 @@ import (
 )
 
 func newCustodial(t *testing.T, texts ...string) *registry {
-	r := foundRegistry(t, importer.Options{Custodian: key("custodian")}, saved(t, texts...)...)
+	return foundBy(t, job{files: texts})
+}
+
+func appointed(r *registry) *registry {
 	for _, order := range must(custody.Appoint(r.txn, key("custodian"))) {
 		r.do(order, "trustee-0", "trustee-1", "trustee-2")
 	}

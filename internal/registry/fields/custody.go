@@ -23,11 +23,15 @@ const (
 	// OtherRegistryHandle begins the handle of such a holder. Every release has had the registrar approve
 	// handles, while a member could write any field alone up to 0.8.0, as an intruder can with one edit key.
 	OtherRegistryHandle = "OTHER-REGISTRY"
-	// OldDatabase is the OtherRegistry of the custodial holder with OldDatabaseHandle. It has no numbers, and only keeps DumpDates.
+	// OldDatabase is the OtherRegistry of the custodial holder with OldDatabaseHandle. It has no numbers, and only keeps DumpDates, DumpOmitted and DumpSources.
 	OldDatabase       = "olddb"
 	OldDatabaseHandle = OtherRegistryHandle + "-OLD-DATABASE"
-	// DumpDates has a line for each RPSL class, with the age of the last dump that the registry followed.
+	// DumpDates has a line for each RPSL class, and for some files, with the age of the last dump that the registry followed.
 	DumpDates = "dump-dates"
+	// DumpOmitted has a line for each field that was left out of a dump, and has not been published since.
+	DumpOmitted = "dump-omitted"
+	// DumpSources has a line for each source whose routes, domains and sets the registry follows.
+	DumpSources = "dump-sources"
 	// MadeUpHandle begins the handle of a custodial holder whose id cannot be one.
 	MadeUpHandle = "ID-"
 	// OtherRDAP is the base URL of that registry's RDAP service.

@@ -55,6 +55,7 @@ func (l *loader) readDelegated(in *lines) error {
 	}
 	if len(header) > 5 && header[5] != rpsl.NoDate && rpsl.IsRowDate(header[5]) {
 		l.report.PeriodEnd = max(l.report.PeriodEnd, header[5])
+		l.newFileDates().notePeriod(header[1], header[5])
 	}
 	claims := []claim{{in.at, "", total}}
 	counts := map[string]int{}

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"time"
 
 	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/registry/rpsl"
-	"meridian.example/cadastre/sig"
 )
 
 const (
@@ -34,11 +32,7 @@ type dumpReader struct {
 // readRPSL parses the paragraphs on all cores, and adds them in order.
 func (l *loader) readRPSL(in *lines) error {
 	before, contactsBefore := l.report.Objects, l.contactsRead
-	dates := fileDates{classes: map[string]bool{}}
-	if l.options.Stored != nil {
-		dates.tomorrow = time.Now().Add(24 * time.Hour)
-	}
-	withDates := l.options.Stored != nil || l.options.Custodian != (sig.PublicKey{})
+	dates, withDates := l.newFileDates(), l.options.isFollowed()
 	parseAll := func(some []*paragraph) ([]parsed, error) {
 		all := make([]parsed, len(some))
 		for i, p := range some {
@@ -74,7 +68,6 @@ func (l *loader) readRPSL(in *lines) error {
 		return fmt.Errorf("%s has no inetnum, inet6num, aut-num or organisation object, no route, domain or as-set, and no abuse contact, so it is not a dump that can be imported", in.at.File)
 	}
 	l.checkEnd(in, read, r.last)
-	dates.addTo(l.ages)
 	l.report.Files = append(l.report.Files, File{in.at.File, "rpsl", read})
 	return nil
 }

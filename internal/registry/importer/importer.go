@@ -25,6 +25,8 @@ type Result struct {
 	Report *Report
 	// LeftOut are the objects that a registry may have, and that Chunks lack although the files do not.
 	LeftOut []LeftOut
+	// Foreign are the objects of a later dump that Chunks lack because of their source.
+	Foreign []Foreign
 	// Whole means that every file shows where it ends, so an object that they lack was not merely cut off.
 	Whole bool
 }
@@ -79,7 +81,10 @@ type loader struct {
 	leftOut  []LeftOut
 	// mayBeCut is set by an RPSL dump that does not show where it ends.
 	mayBeCut bool
-	ages     Ages
+	dated    []*fileDates
+	// ownSources are those of the routing objects that count, and foreign the objects that do not.
+	ownSources map[string]bool
+	foreign    []Foreign
 	// mailboxes are the abuse contacts in objects of other classes, of which contactsRead had one.
 	mailboxes    map[contactName]string
 	contactsRead int
@@ -115,8 +120,8 @@ func newLoader(o Options) *loader {
 	return &loader{
 		report:  &Report{Findings: []Finding{}, Lost: []Loss{}, Public: []fields.PublicField{}, NotImported: map[string]int{}, Withheld: map[string]int{}},
 		holders: map[string]*holder{}, mailboxes: map[contactName]string{}, lost: map[lossKey]*Loss{},
-		ages:  Ages{},
-		store: newFieldStore(fieldRoom), options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
+		ownSources: map[string]bool{},
+		store:      newFieldStore(fieldRoom), options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
 	}
 }
 

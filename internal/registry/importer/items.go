@@ -37,8 +37,10 @@ func (w *manifestWriter) addHolders() {
 		h := w.holders[key]
 		w.add(h.at, entry.Imported{What: entry.ImportHolder, Holder: h.identity, Fields: w.holderFields(h)})
 	}
-	if item, isDated := w.oldDatabase(); isDated {
-		_ = w.manifest.Add(item) // it is short and well formed
+	if item, isNeeded := w.oldDatabase(); isNeeded {
+		if err := w.manifest.Add(item); err != nil {
+			w.report.add(Place{File: "--omit"}, Conflict, "the names of the omitted fields and of the sources cannot be stored: %v", err)
+		}
 	}
 }
 

@@ -28,6 +28,12 @@ type LeftOut struct {
 	owners *setObject
 }
 
+// A Foreign object is a route, domain or set of a source that does not count as the registry's own.
+type Foreign struct {
+	LeftOut
+	Source string
+}
+
 // A StoredRow is a holder's row in the delegated file that a registry would export.
 type StoredRow struct {
 	number.Range

@@ -111,9 +111,9 @@ type parsed struct {
 	*paragraph
 	class, key, second string
 	date               time.Time
+	source             source
 	// The rest is only of the importedClasses.
 	numbers number.Range
-	source  source
 	// repeatsRow marks an organisation that an export made up.
 	repeatsRow bool
 	fields     entry.Fields
@@ -126,6 +126,9 @@ func (p *parsed) parse(o *Options, withDate bool) {
 	p.class, p.key, p.second = string(p.name(p.attrs[0])), rpsl.Uncomment(string(p.value(p.attrs[0]))), p.secondKey()
 	if withDate {
 		_, p.date = rpsl.Dates(p.lines("last-modified") + "\n" + p.lines("changed"))
+		if slices.Contains(routingClasses, p.class) {
+			p.source = sourceOf(p.paragraph)
+		}
 	}
 	if !slices.Contains(importedClasses, p.class) {
 		return

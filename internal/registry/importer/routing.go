@@ -153,7 +153,7 @@ func (l *loader) dropOtherSources(holdings []holding) {
 		maps.Copy(own, ofNetworks)
 	}
 	isAnswered := slices.ContainsFunc(l.options.OwnSources, func(name string) bool { return ofNetworks[unique.Make(strings.ToUpper(name))] })
-	isOther := func(s source, at Place) bool {
+	isOther := func(s source, at Place, key func() LeftOut) bool {
 		// Only the operator knows which of several is the registry's. No consent covers that, or one stray network would end every route.
 		if !own[s] && ofNetworks[s] && !isAnswered {
 			l.report.add(at, Conflict, "the dump's networks are of several sources, so %.40q may not be the registry's own; name each that is with --own-source", s.Value())
@@ -163,11 +163,16 @@ func (l *loader) dropOtherSources(holdings []holding) {
 			l.report.Objects.Routing--
 			l.report.Objects.LeftOut++
 			l.count(LossOtherSource, fmt.Sprintf("%.40q", s.Value()), at)
+			if l.options.Stored != nil {
+				l.foreign = append(l.foreign, Foreign{key(), s.Value()})
+			}
+		} else if s.Value() != "" {
+			l.ownSources[s.Value()] = true
 		}
 		return !own[s]
 	}
-	l.routing = slices.DeleteFunc(l.routing, func(o routingObject) bool { return isOther(o.source, o.at) })
-	l.sets = slices.DeleteFunc(l.sets, func(o setObject) bool { return isOther(o.source, o.at) })
+	l.routing = slices.DeleteFunc(l.routing, func(o routingObject) bool { return isOther(o.source, o.at, o.key) })
+	l.sets = slices.DeleteFunc(l.sets, func(o setObject) bool { return isOther(o.source, o.at, o.key) })
 }
 
 // sourcesOfNetworks returns the sources that the objects inside holders' numbers name.

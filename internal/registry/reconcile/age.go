@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
@@ -23,28 +23,26 @@ type age struct {
 	// periodEnd is a row's date, or "" if it is not known. undoneRow is the latest date that a row loses.
 	periodEnd, undoneRow string
 	dump, kept           importer.Ages
-	// keeper is the holder that stands for the old database, or zero.
-	keeper entry.HolderID
 	// isUnknown means that the registry may have followed a dump with dates, and has not kept them.
 	isUnknown bool
 	// tomorrow is the last date that counts. A later one is a slip, which any dump may correct.
 	tomorrow time.Time
 }
 
-func newAge(s *state.State, files *importer.Result, d *dump, now time.Time) age {
-	a := age{periodEnd: files.Report.PeriodEnd, dump: d.ages, tomorrow: now.Add(24 * time.Hour)}
-	for _, id := range s.HoldersByHandle(fields.OldDatabaseHandle) {
-		if holder, _ := s.Holder(id); holder.OtherRegistry() == fields.OldDatabase {
-			a.keeper = id
-			a.kept, _ = importer.ParseAges(holder.Fields.Get(fields.DumpDates))
+func newAge(s *state.State, files *importer.Result, d *dump, k keeper, now time.Time) age {
+	a := age{periodEnd: files.Report.PeriodEnd, dump: d.given.Ages, kept: maps.Clone(k.kept.Ages), tomorrow: now.Add(24 * time.Hour)}
+	isSlip := func(_ string, kept importer.Age) bool { return kept.Reached.After(a.tomorrow) }
+	hasObjects := func(all importer.Ages) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(all)), func(name string) bool { return !importer.IsOfRows(name) })
+	}
+	hadDates := hasObjects(a.kept) || len(a.kept) == 0 && k.stored[fields.DumpDates] != ""
+	for name, kept := range k.kept.Ages {
+		if isSlip(name, kept) && !importer.IsOfRows(name) {
+			maps.DeleteFunc(a.kept, func(name string, _ importer.Age) bool { return !importer.IsOfRows(name) })
 		}
 	}
-	for _, kept := range a.kept {
-		if kept.Reached.After(a.tomorrow) {
-			a.kept = nil
-		}
-	}
-	a.isUnknown = len(a.kept) == 0 && len(a.dump) > 0 && (!a.keeper.IsZero() || mayHaveFollowedDates(s))
+	maps.DeleteFunc(a.kept, isSlip)
+	a.isUnknown = !hasObjects(a.kept) && hasObjects(a.dump) && (hadDates || mayHaveFollowedDates(s))
 	return a
 }
 
@@ -78,33 +76,17 @@ func (a *age) noteUndoneRow(day string) {
 }
 
 // next returns the ages to keep. The latest date stays even for a class that the dump leaves out, does not date, or takes back.
+// That of a file goes with the file, or their number would have no bound.
 func (a *age) next() importer.Ages {
 	next := importer.Ages{}
 	maps.Copy(next, a.dump)
 	for class, kept := range a.kept {
-		if followed := next[class]; kept.Reached.After(followed.Reached) {
+		if followed, has := next[class]; kept.Reached.After(followed.Reached) && (has || !importer.IsOfOneFile(class)) {
 			followed.Reached = kept.Reached
 			next[class] = followed
 		}
 	}
 	return next
-}
-
-// recordAge has the registry keep the dump's age, before all other steps. A run with no others needs none.
-// If the founding made no keeper, its enrolment waits for a run with the registrar's key.
-func (h *holders) recordAge() {
-	t := h.t
-	a, last := &t.plan.age, len(t.steps)
-	next := a.next()
-	switch {
-	case last == 0 || next.String() == a.kept.String():
-		return
-	case a.keeper.IsZero():
-		_, _ = t.try(h.enrolment(next.Holder())) // CheckAge asks in every run until this is saved
-	default:
-		t.do(&entry.SetFields{Holder: a.keeper, Fields: entry.Fields{}.With(fields.DumpDates, next.String())})
-	}
-	t.steps = slices.Concat(t.steps[last:], t.steps[:last])
 }
 
 // CheckAge refuses files that may be older than what the registry has followed.
@@ -114,7 +96,7 @@ func (p *Plan) CheckAge() error {
 	switch {
 	case a.periodEnd != "" && a.undoneRow > a.periodEnd:
 		return fmt.Errorf("nothing was sent, since the dump's period ends on %s, and it would undo a row of %s. %s", a.periodEnd, a.undoneRow, advice)
-	case len(p.Steps) == 0:
+	case len(p.Steps) == 0 || p.onlyRecords:
 		return nil
 	case a.isUnknown:
 		return fmt.Errorf("nothing was sent, since the registry has not kept the dates of the last dump, and an older one would bring ended routes back. "+
@@ -122,15 +104,23 @@ func (p *Plan) CheckAge() error {
 	}
 	for _, class := range slices.Sorted(maps.Keys(a.dump)) {
 		dump, kept := a.dump[class], a.kept[class]
-		newest := dump.Newest.Format(time.RFC3339)
+		newest, file := dump.Newest.Format(time.RFC3339), "the file of "+class
+		if objects, _, isOneOfSeveral := strings.Cut(class, "/"); isOneOfSeveral {
+			file = "one of the files of " + objects
+		}
 		switch {
+		case dump.Newest.After(kept.Reached) && a.kept.Skips(class, dump):
+			return fmt.Errorf("nothing was sent, since %s objects is of %s, and the registry has followed another file of that source from later on. So this one may be stale. %s", file, newest, advice)
 		case dump.Newest.After(kept.Reached):
+		case importer.IsOfRows(class) && !dump.Newest.Equal(kept.Newest):
+			return fmt.Errorf("nothing was sent, since a delegated file's period ends on %s, and the registry has followed one that ends on %s. %s",
+				dump.Newest.Format(time.DateOnly), kept.Reached.Format(time.DateOnly), advice)
 		case !dump.Newest.Equal(kept.Newest):
-			return fmt.Errorf("nothing was sent, since the newest object in the file of %s objects is of %s, and the registry has followed a dump of %s, or a later one. "+
-				"Unless its newest object has been deleted, this dump is an old one. %s", class, newest, kept.Reached.Format(time.RFC3339), advice)
+			return fmt.Errorf("nothing was sent, since the newest object in %s objects is of %s, and the registry has followed a dump of %s, or a later one. "+
+				"Unless its newest object has been deleted, this dump is an old one. %s", file, newest, kept.Reached.Format(time.RFC3339), advice)
 		case dump.Older > kept.Older:
-			return fmt.Errorf("nothing was sent, since the file of %s objects has %d more object(s) from before %s than the last one had, and none from after. "+
-				"So it may be from before they were deleted. %s", class, dump.Older-kept.Older, newest, advice)
+			return fmt.Errorf("nothing was sent, since %s objects has %d more object(s) from before %s than the last one had, and none from after. "+
+				"So it may be from before they were deleted. %s", file, dump.Older-kept.Older, newest, advice)
 		}
 	}
 	return nil

@@ -14,9 +14,9 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// A disclosure finds the fields that the founding may have left out with --omit, which the registry does not
-// remember. Such a field turns up in a later dump, while no imported object of their kind has it.
-// A few may have got it since, as a bad value becomes a remark, and those speak for no more than as many others.
+// A disclosure finds the fields that turn up in a later dump, while no imported object of their kind has them. The founding
+// may have left them out with --omit, which earlier releases did not record.
+// A few objects may have got such a field by hand since, and those speak for no more than as many others.
 type disclosure struct {
 	// imported are the fields that the founding is seen to have published.
 	imported map[string]bool
@@ -37,18 +37,31 @@ func (d disclosure) note(stored rules.Table, last rules.Write, edits map[string]
 		case string(f.Name) == rpsl.FieldTail && !hasExtensions(rpsl.FieldTail, string(f.Value)):
 		case isImport(last):
 			d.imported[string(f.Name)] = true
-		default:
+		case isStated(string(f.Name), string(f.Value)):
 			d.stored[string(f.Name)]++
 		}
 	}
 	for field, value := range edits {
-		if value != "" && (isFromAnObject(field) || canBeOmitted(field)) && stored.Get(field) == "" {
+		if isStated(field, value) && (isFromAnObject(field) || canBeOmitted(field)) && !isStated(field, stored.Get(field)) {
 			d.added[field]++
 		}
 	}
 	for _, field := range []string{rpsl.FieldDuplicates, rpsl.FieldTail} {
 		d.noteWithin(field, edits[field])
 	}
+}
+
+// isStated is false for an empty value, and for remarks that only hold the bad values of other fields, as admissible writes them.
+func isStated(field, value string) bool {
+	if field != "remarks" || value == "" {
+		return value != ""
+	}
+	for line := range strings.SplitSeq(value, "\n") {
+		if name, bad, ok := strings.Cut(line, ": "); !ok || fields.Valid(name, bad) {
+			return true
+		}
+	}
+	return false
 }
 
 // addStored adds one that has noted no edit.
@@ -126,8 +139,12 @@ func differsFromItsRow(name entry.Name, rec rules.Record) bool {
 	return isHeld && cell.Fields.Get("status") != status
 }
 
-// CheckPublished refuses to publish such a field unless it is named, since the log is permanent.
+// CheckPublished refuses to publish a field that was or may have been omitted, unless it is named, since the log is permanent.
 func (p *Plan) CheckPublished(named []string) error {
+	if forgotten := without(p.forgotten, named); len(forgotten) > 0 {
+		return fmt.Errorf("nothing was sent, since the founding or an earlier run left out fields that this one would write, and the log is public and permanent: give --omit %s or --publish %[1]s",
+			strings.Join(forgotten, ","))
+	}
 	unnamed := map[string]bool{}
 	for _, d := range []disclosure{p.ofRecords, p.ofHolders} {
 		for field := range d.brought {

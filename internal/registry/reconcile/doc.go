@@ -69,23 +69,31 @@
 // lose a field, and holders that lose a field. A loss is large if it takes over 5% of its kind and more than 10,
 // or over half and more than 1.
 //
-// An old file needs `--accept-loss newer-rows`. A delegated file is old if it would undo a row from after the
-// period in its header. An RPSL file is as new as its newest `last-modified` or `changed`. If that is after every
-// date that the registry has followed, the file passes. Otherwise it must be the last file's date, with no more
-// objects from before that date, since a deletion leaves no date. So a run also stops if a file's newest object
-// was deleted. An old file can pass if its extra objects have no date, or if a new file has objects of the same
-// class.
+// An old file needs `--accept-loss newer-rows`. A delegated file is old if the period in its header ends before
+// that of its registry's last file, or before a row that it would undo. An RPSL file is as new as its newest
+// `last-modified` or `changed`. If that is after every date that the registry has followed, the file passes.
+// Otherwise it must be the last file's date, with no more objects from before that date, since a deletion leaves
+// no date. So a run also stops if a file's newest object was deleted. Files that share a class are also judged
+// one by one, against the last files of their source, if those were as many. An old file can pass if its extra
+// objects have no date.
 //
 // The founding, and each run that changes something, keep those dates in the custodial holder
 // `OTHER-REGISTRY-OLD-DATABASE`, which has no numbers, is in no export, and cannot be claimed. No dump may use
-// that name. A registry lacks it if it was founded from files with no dates, or before release 0.15.0. If it has
-// routes, domains, sets or dated objects, a dated dump that changes something then stops: check the files, and run
-// once with the registrar's key and that flag.
+// that name. A registry from an earlier release may lack it, until a run with the registrar's key changes
+// something. If a registry has kept no dates of RPSL files, and has routes, domains, sets or dated objects, a dated
+// dump that changes something stops: check the files, and run once with the registrar's key and that flag.
 //
 // An RPSL dump that was cut between two objects is well formed. So an object that is missing stops the run, unless
 // a transfer ends or cuts it, or every RPSL file ends with the line `% end of dump` or `# EOF`. Have the job add
 // it, as in `dump && echo '% end of dump'`, or check the files and give `--accept-loss missing-objects`. With no
 // RPSL file, only an object that is still as imported counts as missing.
+//
+// # Flags that are forgotten
+//
+// That holder also keeps the fields that `--omit` has named, and the sources whose routes, domains and sets have
+// counted. A run that would write such a field needs `--publish`. One that would leave out such a source needs
+// `--accept-loss former-source`. If no source is kept, that goes for any source with an object that the run would
+// withdraw.
 //
 // A new field in objects that the registry has needs `--publish` or `--omit`, since the founding may have left it
 // out. It is not new if an object that is still as imported has it, or as many have it as would gain it. In new

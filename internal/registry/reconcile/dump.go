@@ -7,7 +7,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/base/spans"
-	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/number"
@@ -19,8 +18,8 @@ type dump struct {
 	holdings         []holding // in order
 	leftOut          []importer.LeftOut
 	// sets has the sorted members of each AS set.
-	sets map[string][]string
-	ages importer.Ages
+	sets  map[string][]string
+	given importer.Given
 }
 
 type holding struct {
@@ -52,7 +51,8 @@ func (d *dump) add(items []entry.Imported) {
 		switch item.What {
 		case entry.ImportHolder:
 			if importer.IsOldDatabase(item) {
-				d.ages, _ = importer.ParseAges(item.Fields.Map()[fields.DumpDates])
+				described := item.Fields.Map()
+				d.given = importer.ReadGiven(func(name string) string { return described[name] })
 			} else {
 				d.holders = append(d.holders, item)
 			}

@@ -9,7 +9,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/internal/registry/importer"
-	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -90,7 +89,7 @@ func (w *recordWriter) withStored(name entry.Name, wanted entry.Fields, objects 
 	for _, o := range objects {
 		before := len(kept)
 		for field, value := range cell.Fields.Map() {
-			if class, _ := routes.ClassOfField(name.Range.Family, field); kept[field] == "" && (o.Field == field || o.Field == "" && o.Class == class) {
+			if kept[field] == "" && standsFor(o, field) {
 				kept[field] = value
 			}
 		}

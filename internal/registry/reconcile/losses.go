@@ -13,11 +13,12 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// The names under which an operator accepts what Losses.Check, Plan.CheckAge and Losses.CheckWhole refuse.
+// The names under which an operator accepts what Plan.Check refuses.
 const (
 	LossLarge   = "large"
 	LossNewer   = "newer-rows"
 	LossMissing = "missing-objects"
+	LossSource  = "former-source"
 )
 
 // Losses counts what a plan takes away. A dump that is well formed may still be

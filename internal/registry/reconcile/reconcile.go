@@ -37,6 +37,10 @@ type Plan struct {
 	age                  age
 	ofRecords, ofHolders disclosure
 	followsObjects       bool
+	// forgotten are the fields that were omitted before, and dropped the sources that were followed before, but are not in this run.
+	forgotten, dropped []string
+	// onlyRecords means that no step follows the files: the only one keeps their flags.
+	onlyRecords bool
 }
 
 // A Step is a change, and how many of the keys it needs, from the first on.
@@ -108,7 +112,8 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, chosen
 	if err != nil {
 		return nil, err
 	}
-	t.plan = Plan{Losses: newLosses(files), age: newAge(s, files, d, now), ofRecords: newDisclosure(), ofHolders: newDisclosure(), followsObjects: followsObjects(s, past)}
+	k := findKeeper(s)
+	t.plan = Plan{Losses: newLosses(files), age: newAge(s, files, d, k, now), ofRecords: newDisclosure(), ofHolders: newDisclosure(), followsObjects: followsObjects(s, past)}
 	t.plan.enrolments, t.plan.acceptsGaps = map[entry.HolderID]Step{}, chosen.Gaps
 	for _, key := range keys {
 		t.keys = append(t.keys, key.Public())
@@ -124,10 +129,27 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, chosen
 	(&recordWriter{t, holders, disputed, moved, d.holdings}).run(s, d)
 	// A transfer is refused if its buyer has just changed its country, so fields come last.
 	holders.describe(s, d)
-	holders.recordAge()
+	t.plan.forgotten, t.plan.dropped = k.forgotten(files, d.given), k.dropped(t, files, d)
+	k.record(holders, d.given)
 	t.plan.tried = groupsOf(t.steps)
 	t.plan.withhold(func(Step) error { return nil })
 	return &t.plan, t.lacksKey
+}
+
+// Check stops a plan that would lose or publish what no flag allows.
+func (p *Plan) Check(flags importer.Options) error {
+	unless := func(accepted string, err error) error {
+		if slices.Contains(flags.AcceptLoss, accepted) {
+			return nil
+		}
+		return err
+	}
+	return errors.Join(
+		unless(LossLarge, p.Losses.Check()),
+		unless(LossNewer, p.CheckAge()),
+		unless(LossMissing, p.Losses.CheckWhole()),
+		unless(LossSource, p.CheckSources()),
+		p.CheckPublished(flags.Publish))
 }
 
 // A trial is a copy of the state, with the plan so far applied.
