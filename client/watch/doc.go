@@ -54,8 +54,8 @@
 // A first watch, `--relist` and `--from 0` take your past from the newest base (docs/spec/bases.md) that a quorum
 // of trustees vouched for, and name them on standard error (`base` under `--json`). The base counts the entries
 // that name you, and lists every invalid change, so no replica or mirror can leave one out. That takes 200 to 1,000
-// bytes for each of your entries, and 100 to 150 for each entry after the base. Most mirrors must answer, or the
-// watch may read the whole log.
+// bytes for each of your entries, and 100 to 150 for each entry after the base. Every mirror, or else a quorum
+// of witnesses, must answer, or the watch reads the whole log.
 //
 // These are complete only on the word of a replica, or of two mirrors, and the watch says `NOT PROVEN` where any could matter:
 //

@@ -43,7 +43,16 @@ func PackTight(plain []byte) []byte {
 	return z.EncodeAll(plain, nil)
 }
 
-// Unpack undoes Pack or PackTight, in buf's memory if that is enough. It refuses more than limit bytes.
+var checkedEncoder = sync.OnceValue(func() *zstd.Encoder {
+	z, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderCRC(true),
+		zstd.WithSingleSegment(true), zstd.WithZeroFrames(true), zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(1))
+	return z
+})
+
+// PackChecked is Pack for bytes that nothing else hashes. It adds the frame's checksum (RFC 8878, section 3.1.1), which Unpack tests.
+func PackChecked(plain []byte) []byte { return checkedEncoder().EncodeAll(plain, nil) }
+
+// Unpack undoes any of those, in buf's memory if that is enough. It refuses more than limit bytes.
 func Unpack(buf, packed []byte, limit int) ([]byte, error) {
 	var header zstd.Header
 	if err := header.Decode(packed); err != nil {

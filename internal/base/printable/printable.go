@@ -8,14 +8,26 @@ import (
 	"unicode"
 )
 
-// Text keeps other people's text from steering the terminal or starting a line.
+const nonJoiner, joiner = '\u200c', '\u200d'
+
+// Text keeps other people's text from steering the terminal or starting a line. It spells out what is not drawn, as [U+202E].
 func Text(text string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsGraphic(r) {
-			return r
+	var b strings.Builder
+	var last rune
+	for _, r := range text {
+		if unicode.IsGraphic(r) || (r == nonJoiner || r == joiner) && takesJoiner(last) {
+			b.WriteRune(r)
+		} else {
+			fmt.Fprintf(&b, "[U+%04X]", r)
 		}
-		return unicode.ReplacementChar
-	}, text)
+		last = r
+	}
+	return b.String()
+}
+
+// takesJoiner reports whether a joiner after r is spelling, as in Persian, Indic scripts and emoji. Elsewhere it would only make two names look alike.
+func takesJoiner(r rune) bool {
+	return r > unicode.MaxLatin1 && unicode.In(r, unicode.L, unicode.M, unicode.So, unicode.Sk) && !unicode.In(r, unicode.Latin, unicode.Greek, unicode.Cyrillic, unicode.Han)
 }
 
 // List prints a heading, and each line as an item under it.

@@ -68,6 +68,14 @@ func (s *standing) publicAlarm() *api.Alarm {
 	return &api.Alarm{Kind: s.alarm.Kind, Index: s.alarm.Index, Reason: s.alarm.Reason}
 }
 
+// alarmed returns when the alarm was first raised, if there is one.
+func (b *backend) alarmed() (at time.Time) {
+	if s := b.standing.Load(); s != nil && s.alarm != nil {
+		at = s.alarm.Time
+	}
+	return at
+}
+
 // View implements server.Reader.
 func (b *backend) View() *server.View {
 	if b.wasFrozen() || !b.answering.Load() {
@@ -120,7 +128,7 @@ func (b *backend) Status() api.Status {
 		if !b.near.Load() {
 			status.Problem += "; besides, " + notCurrent
 		}
-	case b.upstreams.areBehind():
+	case b.upstreams.areBehind(), b.upstreams.mayGoBack():
 		status.Problem = "the witnesses have signed later rounds than any upstream shows"
 	case b.isQuiet():
 		status.Problem = "no upstream shows a fresh checkpoint"
@@ -184,7 +192,9 @@ func (b *backend) keepCurrent(ctx context.Context) {
 		is := b.near.Load()
 		is = best.note != nil && (is || b.upstreams.seemCurrent()) && meter.isCurrent(is, s.legitimate.number, best.number, time.Now())
 		is = is && !s.legitimate.number.Less(b.floor)
-		b.near.Store(is)
+		if b.near.Store(is); is {
+			b.upstreams.noteCurrent()
+		}
 		is = is && !b.feeds.IsAhead()
 		if s.alarm != nil && !best.recoveredSince(s.legitimate.cosigned) {
 			// No newer checkpoint would change its answers. A floor past the alarm was never served, and the last true seal was stored before it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -23,7 +24,7 @@ const mirrorsPatience = 3 * time.Second
 // keepSurveying learns of a fence, of later rounds, and of a later epoch whose nodes may all be new. The upstreams may hide each.
 func (u *upstreams) keepSurveying(ctx context.Context) {
 	for u.survey(ctx); sleep.For(ctx, surveyEvery/20); {
-		if u.mayBeOld() {
+		if u.mayBeOld() || u.mayGoBack() {
 			u.survey(ctx)
 			sleep.For(ctx, surveyEvery)
 		}
@@ -44,12 +45,16 @@ func (u *upstreams) survey(ctx context.Context) {
 	u.mu.Unlock()
 	asked := time.Now()
 	found, err := u.askWitnesses(ctx, chain, heard)
-	if err == nil {
-		u.noteWitnessed(lastPossible(found.Chain.Current(), heard), asked)
-	}
 	askingMirrors, cancel := context.WithTimeout(ctx, mirrorsPatience)
 	defer cancel()
+	var ruling sync.WaitGroup
+	if err == nil {
+		last := lastPossible(found.Chain.Current(), heard)
+		u.noteWitnessed(last, asked)
+		ruling.Go(func() { u.notePossible(askingMirrors, found, last) })
+	}
 	size := cosigners.Saved(askingMirrors, u.cosigners, found.Chain, heard, best.Size)
+	ruling.Wait()
 	u.mu.Lock()
 	// Only an honest leader has each round cosigned, and a fence is how an intrusion ends.
 	if epoch := found.Chain.Current(); found.Fence != nil {
@@ -75,6 +80,56 @@ func (u *upstreams) survey(ctx context.Context) {
 	if found.Chain.Current().Number > u.lead.Current().Number {
 		u.lead = found.Chain
 	}
+}
+
+// notePossible keeps the witnesses' last round as one that may have been served, unless so many mirrors lack it that it has no quorum.
+// A fenced epoch is left out, since an intruder can leave a round that nobody will ever complete.
+func (u *upstreams) notePossible(ctx context.Context, found cosign.Surveyed, last checkpoint.Number) {
+	keep := func(n checkpoint.Number) {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.possible = n
+	}
+	keep(last) // at once, since the mirrors may hang
+	if found.Fence != nil || last.Size == found.Chain.Current().Record.Head.Size || u.mayGoBack() && u.mirrorsLack(ctx, found.Chain, last.Size) {
+		keep(checkpoint.Number{})
+	}
+}
+
+func (u *upstreams) mirrorsLack(ctx context.Context, chain *trust.Chain, size uint64) bool {
+	e := chain.Current()
+	mirrors := e.Config.Mirrors
+	poll := cosigners.Ask(ctx, mirrors.Members, func(ctx context.Context, m trust.Cosigner) (checkpoint.Tree, error) {
+		status, err := u.cosigners.Status(ctx, m, chain)
+		if err != nil {
+			return checkpoint.Tree{}, err
+		}
+		return status.Last(e)
+	})
+	tooMany := func() bool {
+		lacking := 0
+		for _, last := range poll.Replies {
+			if last.Size < size {
+				lacking++
+			}
+		}
+		return lacking > len(mirrors.Members)-mirrors.Quorum
+	}
+	poll.Wait(tooMany, 0)
+	return tooMany()
+}
+
+func (u *upstreams) noteCurrent() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.wasCurrent = true
+}
+
+// mayGoBack reports whether an earlier run may have served a later checkpoint than any upstream has shown.
+func (u *upstreams) mayGoBack() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.best.number.Less(u.possible) && !u.wasCurrent && (u.hasNoFloor || u.best.number != u.shown)
 }
 
 var errRefused = errors.New("too many witnesses refuse for a quorum to answer")
@@ -105,11 +160,11 @@ func (u *upstreams) askWitnesses(ctx context.Context, chain *trust.Chain, heard 
 const longestSeekPause = time.Minute
 
 // keepSeekingLastRound puts together a last checkpoint that no upstream was given, if readers may have seen it
-// all the same: in a fenced epoch, where a watch does likewise, or in the feeds of an earlier run.
+// all the same: in a fenced epoch, where a watch does likewise, or from an earlier run.
 func (u *upstreams) keepSeekingLastRound(ctx context.Context, feedsAreAhead func() bool) {
 	for pause := pollEvery; sleep.For(ctx, pause); {
 		best, _ := u.newest()
-		if best.note == nil || !u.mayBeOld() || u.fenceOf(best.chain.Current()) == nil && !feedsAreAhead() {
+		if best.note == nil || !u.mayBeOld() || u.fenceOf(best.chain.Current()) == nil && !feedsAreAhead() && !u.mayGoBack() {
 			pause = pollEvery
 			continue
 		}
@@ -133,9 +188,10 @@ func (u *upstreams) areBehind() bool {
 // An upstream that is cut off, or lies, can show one as old as the follower's own disk.
 func (u *upstreams) seemCurrent() bool {
 	u.mu.Lock()
-	checked := u.surveyed || u.best.isFresh()
+	// With no floor, even a fresh checkpoint may be behind the last that was served, so the witnesses get their chance.
+	checked := u.surveyed || u.best.isFresh() && (u.wasCurrent || !u.hasNoFloor || time.Since(u.started) > mirrorsPatience)
 	u.mu.Unlock()
-	return checked && !u.areBehind()
+	return checked && !u.areBehind() && !u.mayGoBack()
 }
 
 // lastPossible returns a checkpoint that no saved one passes, by a complete survey. It leaves out the witnesses that are furthest

@@ -70,6 +70,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	up := newUpstreams(cfg, a.Chain(), web, cosigners)
 	index := logindex.New(cfg.Dir, a.Log.Local())
 	shown := disk.loadShown()
+	up.resumeFrom(shown.number)
 	readers := &backend{LogReader: server.LogReader{Log: a.Log}, upstreams: up, floor: shown.number, feeds: cfg.Feeds, log: cfg.Logger}
 	notes := chronicle.Open(filepath.Join(cfg.Dir, chronicleDir), readers, cfg.Logger)
 	c := &checker{chronicle: notes, archive: a, upstreams: up, disk: disk, index: index, readers: readers, shown: shown, log: cfg.Logger}
@@ -80,7 +81,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	srv.HandleArchive(a.Dir, a.HandlerAt(func(sig.PublicKey) bool { return false }, readers.checkpoint))
 	srv.HandleDisk(certificates.Path, certificates.Handler(a.Dir, a.Chain))
 	srv.HandleDisk(statesync.Path, statesync.NewServer(readers.offeredState))
-	holderfeed.Serve(srv, notes)
+	holderfeed.Serve(srv, notes, readers.alarmed)
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return srv.Serve(ctx, cfg.Public) })
 	if cfg.Metrics != nil {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -37,6 +38,9 @@ type outage struct {
 	cosigned []uint64
 	// ahead is how many witnesses also list a round that was never saved.
 	ahead int
+	// mirrors is the delay of each, and mirrored the size that it has cosigned.
+	mirrors  time.Duration
+	mirrored uint64
 }
 
 func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
@@ -47,6 +51,10 @@ func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
 		delay = o.other
 	case "stale", epoch.Config.Witnesses.Members[0].Name:
 		delay = 0
+	}
+	isMirror := strings.HasPrefix(host, "mirror")
+	if isMirror {
+		delay = o.mirrors
 	}
 	if delay == refuses {
 		return nil, syscall.ECONNREFUSED
@@ -64,6 +72,9 @@ func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
 		if slices.ContainsFunc(epoch.Config.Witnesses.Members[:o.ahead], func(w trust.Cosigner) bool { return w.Name == host }) {
 			sizes = append(slices.Clone(sizes), 11)
 		}
+		if isMirror {
+			sizes = []uint64{o.mirrored}
+		}
 		for _, size := range sizes {
 			status.Recent = append(status.Recent, checkpoint.Tree{Size: size})
 			status.LogSignature, _ = epoch.CheckLog(trusttest.Sign(epoch, checkpoint.Tree{Size: size}))
@@ -77,19 +88,26 @@ func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body))}, nil
 }
 
-func outageChain(t *testing.T) *trust.Chain {
-	chain := trusttest.Found(t, trusttest.Founding(4, 3, 0))
+func outageChain(t *testing.T) *trust.Chain { return outageChainWith(t, 0) }
+
+func outageChainWith(t *testing.T, mirrors int) *trust.Chain {
+	chain := trusttest.Found(t, trusttest.Founding(4, 3, mirrors))
 	addresses := trust.Addresses{Cosigners: map[string]string{}}
-	for _, w := range chain.Current().Config.Witnesses.Members {
+	for _, w := range chain.Current().Config.Cosigners() {
 		addresses.Cosigners[w.Name] = "http://" + w.Name
 	}
 	return chain.WithAddresses(addresses)
 }
 
 func startUpstreams(t *testing.T, chain *trust.Chain, network http.RoundTripper) *upstreams {
+	return restartUpstreams(t, chain, network, checkpoint.Number{})
+}
+
+func restartUpstreams(t *testing.T, chain *trust.Chain, network http.RoundTripper, shown checkpoint.Number) *upstreams {
 	web := &http.Client{Transport: network}
 	cfg := Config{Trust: chain, From: []string{"http://stale", "http://other"}, Logger: slog.New(slog.DiscardHandler)}
 	u := newUpstreams(cfg, chain, web, cosign.NewClientOver(web))
+	u.resumeFrom(shown)
 	go u.keepPolling(t.Context())
 	go u.keepSurveying(t.Context())
 	return u
@@ -180,6 +198,36 @@ func TestAFollowerGivesFiltersInAnOutageOnlyWhileTheWitnessesVouchForIt(t *testi
 				if time.Sleep(step.after); (live.Current() != nil) != step.gives {
 					t.Errorf("%s: it gives filters: %v", name, !step.gives)
 				}
+			}
+		})
+	}
+}
+
+func TestAFollowerWithANewOrOldDirectoryDoesNotPassOverTheWitnessesLastRound(t *testing.T) {
+	chain := outageChainWith(t, 3)
+	at := func(size uint64) checkpoint.Number { return checkpoint.Number{Epoch: 1, Size: size} }
+	for name, c := range map[string]struct {
+		outage
+		shown   checkpoint.Number
+		answers bool
+	}{
+		"empty, and the mirrors are down":    {outage{mirrors: refuses}, checkpoint.Number{}, false},
+		"empty, and the mirrors hang":        {outage{mirrors: hangs}, checkpoint.Number{}, false},
+		"old, and the mirrors are down":      {outage{mirrors: refuses}, at(5), false},
+		"empty, and the mirrors cosigned it": {outage{mirrored: 11}, checkpoint.Number{}, false},
+		"empty, and the mirrors lack it":     {outage{mirrored: 10}, checkpoint.Number{}, true},
+		"it ends where the upstreams do":     {outage{mirrors: refuses}, at(10), true},
+	} {
+		c.chain, c.cosigned = chain, []uint64{10, 11}
+		synctest.Test(t, func(t *testing.T) {
+			u := restartUpstreams(t, chain, c.outage, c.shown)
+			answered := false
+			for range 200 {
+				time.Sleep(50 * time.Millisecond)
+				answered = answered || u.heardEnough() && u.seemCurrent()
+			}
+			if answered != c.answers {
+				t.Errorf("%s: it answers: %v", name, answered)
 			}
 		})
 	}

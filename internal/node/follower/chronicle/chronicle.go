@@ -24,6 +24,9 @@ import (
 const (
 	// longestStep is the most entries that are gone through at once. Feeds wait meanwhile, for about half a minute.
 	longestStep = 1 << 20
+	// A step may take leastPatience, and patiencePerEntry for each of its entries, which is thrice what one needs. The rest of
+	// its changes then go without notes, since every holder's feed waits for them.
+	leastPatience, patiencePerEntry = 5 * time.Second, 100 * time.Microsecond
 	// flushEvery bounds the notes that a crash loses. A restart makes them again, with later times.
 	flushEvery = 5 * time.Second
 )
@@ -120,12 +123,16 @@ func (c *Chronicle) Run(ctx context.Context) {
 // step notes the changes between two positions that no recovery separates.
 func (c *Chronicle) step(ctx context.Context, from, to Position) error {
 	txn, upkeeps := from.State.Begin(), to.Chain.Effects()[from.Number.Epoch:]
+	began, patience := time.Now(), leastPatience+time.Duration(to.Number.Size-from.Number.Size)*patiencePerEntry
 	for index := from.Number.Size; index < to.Number.Size && ctx.Err() == nil; {
 		entries, err := c.entries.Entries(int64(index), int(min(to.Number.Size-index, blockSize)))
 		if err != nil {
 			return err
 		}
 		for _, logged := range entries {
+			if time.Since(began) > patience {
+				return fmt.Errorf("the changes before entry %d took over %s to note", index, patience.Round(time.Second))
+			}
 			for ; len(upkeeps) > 0 && upkeeps[0].Index <= index; upkeeps = upkeeps[1:] {
 				rules.OpenEpoch(txn, upkeeps[0])
 			}

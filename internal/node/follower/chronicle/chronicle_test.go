@@ -7,11 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/packing"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/state"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -93,7 +99,64 @@ func TestTheNotesOfRelease0170AreRead(t *testing.T) {
 	r, id := openNotes("testdata/v0.17.0", quiet).NewReader(), entry.ID{1}
 	want := Note{5, id.Short(), 100, []string{"ALPHA"}, true, []Value{{"netname", "OLD", "NEW", "0102"}}, 2}
 	got, _ := r.Note(5, id)
-	if by, _ := r.LoggedBy(2); !reflect.DeepEqual(got, want) || by.Unix() != 50 {
+	if by, _ := r.LoggedBy(0, 2); !reflect.DeepEqual(got, want) || by.Unix() != 50 {
 		t.Errorf("%+v, and the entries before it by %v", got, by)
+	}
+}
+
+func TestNoFlippedBitGivesAFalseNote(t *testing.T) {
+	dir := t.TempDir()
+	n := openNotes(dir, quiet)
+	for index := range uint64(5) {
+		n.add(noteAt(index, entry.ID{byte(index)}, 100))
+	}
+	n.flush()
+	n.skipTo(Position{Number: checkpoint.Number{Epoch: 1, Size: 77}, Cosigned: time.Unix(1234567, 0)})
+	for _, name := range []string{blockName(0), skipsFile} {
+		packed, err := os.ReadFile(filepath.Join(dir, name))
+		want := parseFile(packed)
+		if err != nil || want.Format != format {
+			t.Fatal(want, err)
+		}
+		for bit := range 8 * len(packed) {
+			damaged := slices.Clone(packed)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if got := parseFile(damaged); !reflect.DeepEqual(got, file{}) && !reflect.DeepEqual(got, want) {
+				t.Fatalf("with bit %d flipped, %s reads as %+v", bit, name, got)
+			}
+		}
+	}
+}
+
+// A slowLog takes a second for each block of seals.
+type slowLog struct{}
+
+func (slowLog) Entries(_ int64, n int) ([][]byte, error) {
+	time.Sleep(time.Second)
+	return slices.Repeat([][]byte{entry.Seal(entry.Hash{})}, n), nil
+}
+
+func TestSlowNotesHoldNoFeedUpForLong(t *testing.T) {
+	chain := trusttest.Found(t, trusttest.Founding(4, 3, 0))
+	synctest.Test(t, func(t *testing.T) {
+		c := Open(t.TempDir(), slowLog{}, quiet)
+		end := checkpoint.Number{Epoch: 1, Size: 100 * blockSize}
+		c.Reach(Position{Number: checkpoint.Number{Epoch: 1, Size: 1}, Chain: chain, State: state.Empty()})
+		c.Reach(Position{Number: end, Chain: chain, State: state.Empty()})
+		go c.Run(t.Context())
+		if time.Sleep(2 * leastPatience); c.Through() != end {
+			t.Errorf("the feeds are at %s", c.Through())
+		}
+	})
+}
+
+func TestAnEntryIsNotDatedByOneThatWasCut(t *testing.T) {
+	n := openNotes(t.TempDir(), quiet)
+	n.add(noteAt(8, entry.ID{1}, 100))
+	for _, s := range []skip{{1, 20, 110}, {2, 7, 200}, {2, 30, 300}} {
+		n.skipTo(Position{Number: checkpoint.Number{Epoch: s.Epoch, Size: s.Size}, Cosigned: time.Unix(s.Seen, 0)})
+	}
+	if by, _ := n.NewReader().LoggedBy(2, 8); by.Unix() != 300 {
+		t.Errorf("it was logged by %d", by.Unix())
 	}
 }

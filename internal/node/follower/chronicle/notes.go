@@ -19,7 +19,8 @@ import (
 	"meridian.example/cadastre/internal/base/packing"
 )
 
-// The directory has the file skips, and FOLDER/BLOCK for each blockSize entries with any note. Each is JSON in one Zstandard frame.
+// The directory has the file skips, and FOLDER/BLOCK for each blockSize entries with any note. Each is JSON in one Zstandard frame,
+// with that format's checksum. Releases up to 0.18.0 wrote none.
 const (
 	format    = "cadastre chronicle 1"
 	skipsFile = "skips"
@@ -115,7 +116,7 @@ func (n *Notes) write(name string, f file) {
 		err = durable.MkdirAll(filepath.Dir(path), 0o755)
 	}
 	if err == nil {
-		err = durable.WriteFile(path, packing.PackTight(text), 0o644)
+		err = durable.WriteFile(path, packing.PackChecked(text), 0o644)
 	}
 	if err != nil {
 		n.complain.Do(func() { n.log.Warn("the holders' feeds will lack the earlier values of some changes", "cause", err) })
@@ -200,10 +201,11 @@ func (r *Reader) Note(index uint64, id entry.ID) (Note, bool) {
 	return Note{}, false
 }
 
-// LoggedBy returns a time by which an entry had been logged, if one is known.
-func (r *Reader) LoggedBy(index uint64) (time.Time, bool) {
-	by, known := r.notes.firstSkip(func(s skip) bool { return s.Size > index })
-	if notes := r.from(index); len(notes) > 0 && (!known || notes[0].Seen < by.Unix()) {
+// LoggedBy returns a time by which an entry had been logged, if one is known. recovery is the epoch of the last one before the entry, or 0.
+func (r *Reader) LoggedBy(recovery, index uint64) (time.Time, bool) {
+	by, known := r.notes.firstSkip(func(s skip) bool { return s.Epoch >= recovery && s.Size > index })
+	opened, _ := r.OpenedBy(recovery)
+	if notes := r.from(index); len(notes) > 0 && (!known || notes[0].Seen < by.Unix()) && (recovery == 0 || notes[0].Seen >= opened.Unix()) {
 		return time.Unix(notes[0].Seen, 0), true
 	}
 	return by, known

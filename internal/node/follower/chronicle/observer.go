@@ -16,14 +16,21 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// mostBytes bounds the text of one note, and longestValue that of one value in it.
-const mostBytes, longestValue = 16 << 10, 2 << 10
+const (
+	// mostBytes bounds the text of one note, and longestValue that of one value in it. No field is longer.
+	mostBytes, longestValue = 16 << 10, entry.MaxFieldValue + 2*len(sameLines+"\n")
+	// A value over longValue is noted without the lines that stay as they were at its start and end.
+	longValue = 2 << 10
+	sameLines = "… (unchanged lines)"
+)
 
 // An observer is a rules.Store that notes what each write replaces. So no rule is written twice here.
 type observer struct {
 	*state.Txn
 	note  Note
 	bytes int
+	// editedSet is the AS set to which the change adds members, or from which it removes some.
+	editedSet string
 }
 
 func (o *observer) apply(act *rules.Act) rules.Outcome {
@@ -32,11 +39,13 @@ func (o *observer) apply(act *rules.Act) rules.Outcome {
 		o.note.Handles = append(o.note.Handles, holder.Handle())
 	}
 	var out rules.Outcome
-	if set, isSet := rules.SetChangeOf(o.Meta().Version, act.Op); isSet {
+	// To fold a large set takes a second, so only a change that may replace it is worth that.
+	if set, _ := rules.SetChangeOf(o.Meta().Version, act.Op); set.Action == rules.SetReplace || set.Action == rules.SetEnd {
 		before := o.members(set.Name)
 		out = rules.Apply(o, act)
 		o.compareMembers(set.Name, before, o.members(set.Name))
 	} else {
+		o.editedSet = set.Name
 		out = rules.Apply(o, act)
 	}
 	if transfer, isTransfer := act.Op.(*entry.Transfer); isTransfer {
@@ -56,8 +65,27 @@ func (o *observer) changed(what, before, after string) {
 		o.note.Omitted++
 		return
 	}
+	if max(len(before), len(after)) > longValue {
+		before, after = withoutSameLines(before, after)
+	}
 	v := Value{What: what, Before: Shorten(before, longestValue), After: Shorten(after, longestValue)}
 	o.note.Values, o.bytes = append(o.note.Values, v), o.bytes+len(v.What)+len(v.Before)+len(v.After)
+}
+
+func withoutSameLines(before, after string) (_, _ string) {
+	a, b := strings.Split(before, "\n"), strings.Split(after, "\n")
+	most, first, last := min(len(a), len(b)), 0, 0
+	for first < most && a[first] == b[first] {
+		first++
+	}
+	for first+last < most && a[len(a)-1-last] == b[len(b)-1-last] {
+		last++
+	}
+	mark := []string{sameLines}
+	rest := func(lines []string) string {
+		return strings.Join(slices.Concat(mark[:min(first, 1)], lines[first:len(lines)-last], mark[:min(last, 1)]), "\n")
+	}
+	return rest(a), rest(b)
 }
 
 // Shorten cuts a text to about so many bytes, and marks the cut.
@@ -175,6 +203,18 @@ func (o *observer) PutSetHead(id rules.SetID, h rules.SetHead) {
 	before := o.SetHead(id)
 	o.changed("AS set "+max(before.Name, h.Name), presence(before.HasLists()), presence(h.HasLists()))
 	o.Txn.PutSetHead(id, h)
+}
+
+// PutSetList notes an addition or a removal by its own words, whether or not the set had those members.
+func (o *observer) PutSetList(id rules.SetID, l rules.SetList) {
+	switch members := strings.Join(strings.Fields(string(l.Text)), ", "); {
+	case o.editedSet == "":
+	case l.Verb == rules.ListRemoves:
+		o.changed("members removed from AS set "+o.editedSet, members, "")
+	default:
+		o.changed("members added to AS set "+o.editedSet, "", members)
+	}
+	o.Txn.PutSetList(id, l)
 }
 
 // members returns a set's members. Only a committed state shows them.

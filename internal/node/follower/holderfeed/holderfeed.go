@@ -1,7 +1,8 @@
 // Package holderfeed serves each holder's changes as an Atom feed (RFC 4287), in pages (RFC 5005, section 3).
 //
 // The changes are those of the holder's history, and the values come from the follower's chronicle. A feed has no proofs:
-// its reader believes the follower.
+// its reader believes the follower. Some readers pass on only entries that are dated after all that they have seen, so each
+// entry is dated when the follower first knew of it, and after all that came before it.
 package holderfeed
 
 import (
@@ -27,13 +28,12 @@ const (
 	Path      = "/feeds/holders/"
 	extension = ".atom"
 
-	pageSize = 100
 	// blockCost is what reading a block of notes counts as, in lookups.
 	blockCost = 64
 )
 
-// Serve adds the feeds to a follower's server.
-func Serve(s *server.Server, notes *chronicle.Chronicle) {
+// Serve adds the feeds to a follower's server. alarmed returns when that raised its alarm, if it has.
+func Serve(s *server.Server, notes *chronicle.Chronicle, alarmed func() time.Time) {
 	s.HandleReading(Path, func(ctx *fasthttp.RequestCtx, v *server.Served) error {
 		holder, err := holderOf(strings.TrimPrefix(string(ctx.Path()), Path), v.State)
 		if err != nil {
@@ -44,21 +44,22 @@ func Serve(s *server.Server, notes *chronicle.Chronicle) {
 		if through.Size == 0 || history.RecoveredBetween(v.Chain, through.Epoch, v.Epoch) {
 			return &api.Error{Code: api.CodeBehind, Message: "this follower is still working out its feeds; try again in a minute"}
 		}
-		q := logindex.Request{Subject: history.Subject{Holder: holder.ID}, Before: through.Size, Limit: pageSize}
-		before := ctx.QueryArgs().Peek("before")
-		if before != nil {
-			index, err := strconv.ParseUint(string(before), 10, 63)
+		p := page{view: v, holder: holder, notes: notes.NewReader(), isNewest: true, trails: through.Size < v.Number.Size, now: time.Now(), alarmed: alarmed()}
+		before := through.Size
+		if text := ctx.QueryArgs().Peek("before"); text != nil {
+			index, err := strconv.ParseUint(string(text), 10, 63)
 			if err != nil {
-				return &api.Error{Code: api.CodeBadRequest, Message: fmt.Sprintf("before=%.30q is no entry's index", before)}
+				return &api.Error{Code: api.CodeBadRequest, Message: fmt.Sprintf("before=%.30q is no entry's index", text)}
 			}
-			q.Before = min(q.Before, index)
+			before, p.isNewest = min(before, index), false
 		}
-		found, err := s.SearchHistory(ctx, v, q)
+		found, err := gather(before, func(before uint64, limit int) (*history.Page, error) {
+			return s.SearchHistory(ctx, v, logindex.Request{Subject: history.Subject{Holder: holder.ID}, Before: before, Limit: limit})
+		}, p.isOld)
 		if err != nil {
 			return err
 		}
 		return server.OnCore(ctx.Conn(), func() error {
-			p := page{view: v, holder: holder, notes: notes.NewReader(), isNewest: before == nil, now: time.Now()}
 			feed, err := p.feed(found)
 			server.Spend(ctx.Conn(), blockCost*p.notes.Blocks) // The work is done, and counts against the next request.
 			if err != nil {

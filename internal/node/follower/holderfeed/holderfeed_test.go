@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,34 +37,51 @@ type scene struct {
 	notes       *chronicle.Chronicle
 	url         string
 	alpha, beta entry.HolderID
+	// clock is when the newest checkpoint was cosigned, and alarmed the view once that has an alarm.
+	clock   time.Time
+	served  atomic.Pointer[servertest.Registry]
+	alarmed atomic.Pointer[server.View]
 }
 
 func newScene(t *testing.T) *scene { return sceneOf(t, servertest.Sample(t)) }
 
 func sceneOf(t *testing.T, r *servertest.Registry) *scene {
-	s := &scene{Registry: r, t: t}
-	s.alpha, s.beta = s.View().State.HoldersByHandle("ALPHA")[0], s.View().State.HoldersByHandle("BETA")[0]
-	s.notes = chronicle.Open(t.TempDir(), s.Registry, slog.New(slog.DiscardHandler))
-	srv := server.NewReadOnly(s.Registry, server.Config{Index: s.Index()})
-	Serve(srv, s.notes)
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	s.url = "http://" + listener.Addr().String() + Path
-	ctx, cancel := context.WithCancel(t.Context())
-	var tasks sync.WaitGroup
-	tasks.Go(func() { s.notes.Run(ctx) })
-	tasks.Go(func() { _ = srv.Serve(ctx, listener) })
-	t.Cleanup(func() { cancel(); tasks.Wait() })
+	s := &scene{t: t, clock: time.Now()}
+	s.alpha, s.beta = r.View().State.HoldersByHandle("ALPHA")[0], r.View().State.HoldersByHandle("BETA")[0]
+	s.notes = chronicle.Open(t.TempDir(), branches{s: s}, slog.New(slog.DiscardHandler))
+	s.serve(r)
+	s.run(s.notes.Run)
 	s.follow()
 	return s
 }
 
+func (s *scene) run(task func(context.Context)) {
+	var running sync.WaitGroup
+	running.Go(func() { task(s.t.Context()) })
+	s.t.Cleanup(running.Wait)
+}
+
+// serve moves the feeds to a history.
+func (s *scene) serve(r *servertest.Registry) {
+	s.Registry = r
+	s.served.Store(r)
+	s.alarmed.Store(nil)
+	srv := server.NewReadOnly(branches{r, s}, server.Config{Index: r.Index()})
+	Serve(srv, s.notes, func() time.Time { return time.Time{} }) // a clock that is far behind
+	listener, err := new(net.ListenConfig).Listen(s.t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.url = "http://" + listener.Addr().String() + Path
+	s.run(func(ctx context.Context) { _ = srv.Serve(ctx, listener) })
+}
+
+func (s *scene) holder() *state.Holder { return &state.Holder{ID: s.alpha} }
+
 func (s *scene) follow() {
 	v := s.View()
 	at := checkpoint.Number{Epoch: v.Epoch, Size: uint64(v.Tree.N)}
-	s.notes.Reach(chronicle.Position{Number: at, Cosigned: time.Now(), Chain: v.Chain, State: v.State})
+	s.notes.Reach(chronicle.Position{Number: at, Cosigned: s.clock, Chain: v.Chain, State: v.State})
 	for s.notes.Through() != at {
 		time.Sleep(time.Millisecond)
 	}
@@ -182,7 +200,7 @@ func TestAnOrderForManyHoldersShowsEachItsOwnKey(t *testing.T) {
 func TestAMembersTextStaysText(t *testing.T) {
 	s := newScene(t)
 	s.edit("10.1.1.0/24", "remarks", "]]></content><script>alert(1)</script>&amp;\u202e\uffff\nsecond line")
-	s.expectNewest("ALPHA.atom", "| ]]></content><script>alert(1)</script>&amp;\ufffd\ufffd<br>second line")
+	s.expectNewest("ALPHA.atom", "| ]]></content><script>alert(1)</script>&amp;[U+202E][U+FFFF]<br>second line")
 	if e := s.feed("ALPHA.atom").Entry[0]; strings.Contains(e.Content.Body, "<script") || strings.ContainsAny(e.Title+e.Content.Body, "\u202e") {
 		t.Errorf("%s\n%s", e.Title, e.Content.Body)
 	}
@@ -246,11 +264,11 @@ func TestWhatIsNoFeedIsRefused(t *testing.T) {
 func TestAFollowerThatHearsNothingSaysSo(t *testing.T) {
 	s, now := newScene(t), time.Now()
 	p := page{view: &server.Served{View: s.View(), Cosigned: now}, holder: &state.Holder{ID: s.alpha}, notes: s.notes.NewReader(), now: now.Add(longestSilence)}
-	if events := p.warnings(0); len(events) != 0 {
+	if events := p.standstill(); len(events) != 0 {
 		t.Errorf("%+v", events)
 	}
 	p.now = p.now.Add(time.Second)
-	if events := p.warnings(0); len(events) != 1 || !strings.Contains(events[0].title, "out of date") {
+	if events := p.standstill(); len(events) != 1 || !strings.Contains(events[0].title, "out of date") {
 		t.Errorf("%+v", events)
 	}
 }

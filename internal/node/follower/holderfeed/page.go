@@ -36,12 +36,16 @@ type page struct {
 	holder   *state.Holder
 	notes    *chronicle.Reader
 	isNewest bool
-	now      time.Time
+	// trails says that the view has changes which still wait for their notes.
+	trails       bool
+	now, alarmed time.Time
 }
 
 // An event is one entry of a feed. A reader shows each key once.
 type event struct {
-	key     string
+	key string
+	// place is the entry of the log at which it came to pass.
+	place   uint64
 	at      time.Time
 	title   string
 	lines   []string
@@ -49,40 +53,77 @@ type event struct {
 	isKnown bool // whether values has what was there before
 }
 
-func (p *page) feed(found *history.Page) (*atom.Feed, error) {
+func (p *page) feed(found found) (*atom.Feed, error) {
 	f := &atom.Feed{
 		Title: printable.Text(fmt.Sprintf("%s in %s", p.holder.Handle, p.view.Chain.Name())), ID: p.id(""),
 		Author: &atom.Person{Name: p.view.Chain.Name()},
 		// Unlike a handle, an id cannot be changed by whoever steals a key.
 		Link: []atom.Link{{Rel: "self", Href: p.holder.ID.String() + extension}},
 	}
-	next, size, tree := found.Next, 0, checkpoint.Tree{Size: p.view.Number.Size, Root: p.view.Tree.Hash}
-	for i, logged := range found.Entries {
-		if size > mostBytes {
-			next = found.Entries[i-1].Index
-			break
-		}
-		item, err := logged.Check(p.view.Chain, p.view.Epoch, tree, history.Subject{Holder: p.holder.ID})
-		if err != nil {
-			return nil, err
-		}
-		e := p.entry(p.change(item))
-		f.Entry, size = append(f.Entry, e), size+len(e.Content.Body)
+	events, leftOut, err := p.changes(found)
+	if err != nil {
+		return nil, err
+	}
+	next := found.unsearched
+	if len(leftOut) > 0 {
+		next = leftOut[0].Index + 1
 	}
 	if next > 0 {
 		f.Link = append(f.Link, atom.Link{Rel: "next", Href: fmt.Sprintf("%s?before=%d", f.Link[0].Href, next)})
 	}
 	if p.isNewest {
-		for _, e := range p.warnings(next) {
-			f.Entry = slices.Insert(f.Entry, 0, p.entry(e))
-		}
+		events = slices.Concat(p.recoveries(), events, p.standstill())
 	}
-	slices.SortStableFunc(f.Entry, func(a, b *atom.Entry) int { return cmp.Compare(b.Updated, a.Updated) })
-	f.Updated = atom.Time(p.timeOr(p.notes.LoggedBy(0)).UTC())
+	putInOrder(events)
+	if p.isNewest && len(leftOut) > 0 && !p.isOld(leftOut[0].Index) {
+		events = append(events, p.overflow(events[len(events)-1].at))
+	}
+	for _, e := range slices.Backward(events) {
+		f.Entry = append(f.Entry, p.entry(e))
+	}
+	f.Updated = dateOf(p.loggedBy(0))
 	if len(f.Entry) > 0 {
 		f.Updated = f.Entry[0].Updated
 	}
 	return f, nil
+}
+
+// changes returns those that fit on the page, the oldest first, and the entries that do not, the newest first.
+func (p *page) changes(found found) (events []event, leftOut []history.Logged, _ error) {
+	size, tree := 0, checkpoint.Tree{Size: p.view.Number.Size, Root: p.view.Tree.Hash}
+	for i, logged := range found.entries {
+		if size > mostBytes || found.overflows && i == len(found.entries)-1 {
+			leftOut = found.entries[i:]
+			break
+		}
+		item, err := logged.Check(p.view.Chain, p.view.Epoch, tree, history.Subject{Holder: p.holder.ID})
+		if err != nil {
+			return nil, nil, err
+		}
+		e := p.change(item)
+		events, size = append(events, e), size+len(e.html())
+	}
+	slices.Reverse(events)
+	return events, leftOut, nil
+}
+
+// putInOrder sorts events, and dates each after the one before. Checkpoints are dated in whole seconds, and by other clocks than an alarm.
+func putInOrder(events []event) {
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.place, b.place) })
+	for i := 1; i < len(events); i++ {
+		events[i].at = later(events[i].at, events[i-1].at.Add(time.Millisecond))
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return b
+	}
+	return a
+}
+
+func dateOf(at time.Time) atom.TimeStr {
+	return atom.TimeStr(at.UTC().Format("2006-01-02T15:04:05.999-07:00"))
 }
 
 // id is a name by RFC 6920, which is the same at every follower.
@@ -92,7 +133,7 @@ func (p *page) id(key string) string {
 }
 
 func (p *page) entry(e event) *atom.Entry {
-	at := atom.Time(e.at.UTC()) // The package writes <published> even if it is empty, which is no valid Atom.
+	at := dateOf(e.at) // The package writes <published> even if it is empty, which is no valid Atom.
 	return &atom.Entry{
 		ID: p.id(e.key), Published: at, Updated: at, Title: printable.Text(chronicle.Shorten(e.title, longestTitle)),
 		Content: &atom.Text{Type: "html", Body: e.html()},
@@ -106,13 +147,27 @@ func (p *page) timeOr(at time.Time, known bool) time.Time {
 	return p.view.Cosigned
 }
 
+// loggedBy returns a time by which an entry had been logged.
+func (p *page) loggedBy(index uint64) time.Time {
+	var since uint64 // What was noted before this recovery may be of another entry at that index.
+	for _, record := range p.view.Chain.Records(0) {
+		if record.Kind == trust.Recovery && record.Head.Size <= index {
+			since = record.Epoch
+		}
+	}
+	return p.timeOr(p.notes.LoggedBy(since, index))
+}
+
+// isOld reports whether every reader has had its chance to see the entries up to an index.
+func (p *page) isOld(index uint64) bool { return p.now.Sub(p.loggedBy(index)) >= longestAbsence }
+
 func (p *page) change(item history.Item) event {
 	note, isNoted := p.notes.Note(item.Index, item.ID)
 	title, full := p.says(item, note.Handles)
-	e := event{key: fmt.Sprint(item.Index, item.ID), title: title, isKnown: isNoted}
+	e := event{key: fmt.Sprint(item.Index, item.ID), place: item.Index, title: title, isKnown: isNoted}
 	e.values = slices.DeleteFunc(slices.Clone(note.Values), func(v chronicle.Value) bool { return v.Only != "" && v.Only != p.holder.ID.Short() })
 	if e.at = time.Unix(note.Seen, 0); !isNoted {
-		e.at = p.timeOr(p.notes.LoggedBy(item.Index))
+		e.at = p.loggedBy(item.Index)
 	}
 	if item.Change != nil && !isNoted {
 		e.values = written(item.Change.Op)
@@ -120,8 +175,8 @@ func (p *page) change(item history.Item) event {
 	e.lines = []string{fmt.Sprintf("Entry %d: %s", item.Index, chronicle.Shorten(full, longestLine))}
 	if v := item.Verdict; v != nil {
 		// It is news, even to a reader who has seen the change.
-		recovery := history.LatestRecovery(p.view.Chain, p.view.Epoch).Epoch
-		e.key, e.at = e.key+" set aside", p.timeOr(p.notes.OpenedBy(recovery))
+		recovery := history.LatestRecovery(p.view.Chain, p.view.Epoch)
+		e.key, e.place, e.at = e.key+" set aside", recovery.Head.Size, p.timeOr(p.notes.OpenedBy(recovery.Epoch))
 		mark := "UNDONE: "
 		if v.Partly() {
 			mark = "UNDONE IN PART: "
@@ -143,37 +198,6 @@ func (p *page) change(item history.Item) event {
 	return e
 }
 
-// warnings are the events that are not changes. Entries below the index next are not on the page.
-func (p *page) warnings(next uint64) (events []event) {
-	v, today := p.view, p.now.UTC().Truncate(24*time.Hour)
-	watch := "cadastre watch " + p.holder.ID.String()
-	add := func(key string, at time.Time, title string, lines ...string) {
-		events = append(events, event{key: key, at: at, title: title, lines: lines})
-	}
-	for _, e := range v.Chain.Epochs() {
-		if e.Record.Kind == trust.Recovery {
-			add(e.Origin, p.timeOr(p.notes.OpenedBy(e.Number)), fmt.Sprintf("The registry was recovered, in epoch %d", e.Number),
-				"The trustees have set forged changes aside, and those that relied on them. Recent ones are marked UNDONE here. For all of them, run: "+watch)
-		}
-	}
-	if next > 0 && p.now.Sub(p.timeOr(p.notes.LoggedBy(next-1))) < longestAbsence {
-		add("more "+today.Format(time.DateOnly), today, "More has changed this week than one page shows",
-			"If you did not expect so many changes, they may be meant to hide one. Read the older pages, or run: "+watch)
-	}
-	switch {
-	case v.Alarm != nil:
-		add(fmt.Sprint("alarm ", v.Epoch, v.Alarm.Index), today, "ALARM: the registry's log holds a forgery",
-			fmt.Sprintf("Entry %d: %s", v.Alarm.Index, v.Alarm.Reason), "This feed stops before that entry until a recovery. For what has been done since, run: "+watch)
-	case p.now.Sub(v.Cosigned) <= longestSilence:
-	case v.Fence != nil:
-		add(fmt.Sprint("fence ", v.Epoch), v.Cosigned.Add(longestSilence), "The trustees have stopped all writes", "Their reason: "+v.Fence.Reason)
-	default:
-		add("silence "+today.Format(time.DateOnly), today, "This feed may be out of date",
-			fmt.Sprintf("The follower has seen no checkpoint since %s. Ask another, or run: %s", v.Cosigned.UTC().Format(time.RFC3339), watch))
-	}
-	return events
-}
-
 // written returns the fields that an operation writes.
 func written(op entry.Op) (values []chronicle.Value) {
 	var fields entry.Fields
@@ -186,7 +210,7 @@ func written(op entry.Op) (values []chronicle.Value) {
 		fields = op.Fields
 	}
 	for name, value := range fields.All() {
-		values = append(values, chronicle.Value{What: name, After: chronicle.Shorten(value, longestLine)})
+		values = append(values, chronicle.Value{What: name, After: value})
 	}
 	return values
 }
