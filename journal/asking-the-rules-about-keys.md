@@ -10,7 +10,7 @@ A seeded test holds both answers to what `Admit` then does, on 200 holders with 
 | Rule | Result |
 |---|---|
 | The present keys suffice, for every change | Too strict. An honest editor whose role a thief had granted could repeat nothing. |
-| A voided change only if it is a purchase | Too strict. A return to the pool falls with the registrar's key, and all that followed then failed. |
-| **The keys suffice for a transfer; a voided change only if it is a purchase or a return to the pool** | Chosen. |
+| The keys suffice for a transfer; a voided change only if it is a purchase or a return to the pool | It passed, and [a tester broke it](bugs/rulings2-notice-offers-a-forged-return-to-the-pool.md) with a withdrawn return. |
+| **The keys suffice for a transfer; a voided change only if it is a purchase** | Chosen. A return to the pool is made afresh, with `transfer`. |
 
 If the holder's own signer stands and the change is voided all the same, the trustees ruled against it or against its buyer. A notice cannot tell which, so it does not offer it.

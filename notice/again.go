@@ -89,8 +89,9 @@ func (n *Notice) repeat(u *Undone) (_ *Repeat, whyNot string) {
 		return nil, "was voided by the trustees, by name"
 	case isTransfer && !n.keys.Suffice(transfer, u.Signers):
 		return nil, "lacks signatures or roles that this holder now asks for"
-	case u.Verdict.Class == verdict.Voided && (!isTransfer || transfer.To != n.Holder && transfer.To != entry.Pool):
+	case u.Verdict.Class == verdict.Voided && (!isTransfer || transfer.To != n.Holder):
 		// The holder's own signer stands, so the ruling is against the change, or against whoever gained by it.
+		// A voided verdict also hides any other fault, such as that the holder had withdrawn the change.
 		return nil, "was undone by the trustees' ruling"
 	}
 	if edit, isSet := SetEditOf(n.recovery, u.Change, u.Verdict); isSet {

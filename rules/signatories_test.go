@@ -90,12 +90,33 @@ func TestSignatoriesSayWhatTheLeaderThenDoes(t *testing.T) {
 	}
 }
 
+// A thief lifts a key's range. Whatever the leader then admits for that key, a replay without the theft keeps its edits inside the range.
 func TestNoPutContactIsSavedThatARecoveryWouldReadAsTakingTheEditRole(t *testing.T) {
-	l := newLeader(t)
-	put := func(roles entry.Roles) *rules.Act {
-		return l.draft(&entry.AddContact{Holder: l.a, Contact: entry.Contact{Key: bob, Roles: roles}, Put: true}, alice)
+	admitted := 0
+	for roles := entry.Roles(1); roles <= entry.AllRoles; roles++ {
+		live, replayed := newLeader(t), newLeader(t)
+		put := func(roles entry.Roles) *entry.AddContact {
+			return &entry.AddContact{Holder: live.a, Contact: entry.Contact{Key: bob, Roles: roles}, Put: true}
+		}
+		ranged := put(entry.RoleEdit)
+		ranged.Range = block("10.0.8/24")
+		live.force(ranged, alice)
+		replayed.force(ranged, alice)
+		live.want("", live.draft(put(entry.RoleEdit), anna))
+		replayed.size++ // where the theft is voided
+
+		if roles&entry.RoleEdit == 0 {
+			live.want(rules.LimitedKey.String(), live.draft(put(roles), alice))
+			continue
+		}
+		admitted++
+		creation := live.record(entry.CodeCreateRecord, "10.0.8.0/28", "cafe")
+		live.want("", live.draft(put(roles), alice))
+		live.want("", live.draft(creation, bob))
+		replayed.force(put(roles), alice)
+		replayed.force(creation, bob)
 	}
-	l.want("", put(entry.RoleEdit)) // which may be a thief's lifting of a range
-	l.want(rules.LimitedKey.String(), put(entry.RoleTransfer))
-	l.want("", put(entry.RoleEdit|entry.RoleTransfer))
+	if admitted == 0 {
+		t.Error("no put-contact was admitted")
+	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The ruling turned the verdict into `voided`, and the notice offered any such change that a present contact had signed.
 
-**Fix.** [The rules say whether keys suffice](../asking-the-rules-about-keys.md) for a transfer. A voided change is offered only if it is a purchase, or a return to the pool.
+**Fix.** [The rules say whether keys suffice](../asking-the-rules-about-keys.md) for a transfer. A voided change is offered only if it is a purchase.
 
 **Test.** `TestNoNoticeOffersASaleThatAClerksKeyForged` and `TestNoNoticeOffersASaleToAHolderWhoseKeyIsRuledStolen`.
 

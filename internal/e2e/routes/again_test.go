@@ -297,7 +297,7 @@ func TestChangeAgainUndoesNoLaterChangeUnasked(t *testing.T) {
 	cases := []struct{ fell, stood, lost string }{
 		{"record edit 10.77.0.0/25 netname=OLD", "record edit 10.77.0.0/25 netname=NEW", "netname"},
 		{"record delete 10.77.1.0/25", "record create 10.77.1.0/25 netname=NEW", "netname"},
-		{"record create 10.77.2.0/24 --holding netname=OLD", "record create 10.77.2.0/24 --holding netname=NEW", "netname"},
+		{"record create 10.77.2.0/24 --holding netname=OLD", "record create 10.77.2.0/24 --holding --replace netname=NEW", "netname"},
 		{"route providers AS64496 AS1", "route providers AS64496 AS2", "as-providers"},
 		{"route add 10.77.3.0/24 AS1", "route add 10.77.3.0/24 AS2", ""},
 		{"route as-set replace AS64496:AS-A AS2", "route as-set add AS64496:AS-A AS3", "AS3"},

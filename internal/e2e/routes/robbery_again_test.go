@@ -49,6 +49,13 @@ func TestNoNoticeOffersASaleToAHolderWhoseKeyIsRuledStolen(t *testing.T) {
 	s.wantNoOffer(ruling, sold.Index, "the trustees' ruling")
 }
 
+func TestNoNoticeOffersAReturnToThePoolThatARulingUndid(t *testing.T) {
+	s := newScene(t)
+	ruling := s.stolenFromNow(s.Registrar().Public())
+	given := site.Must(s.Client().Do(s.Context(), sale(victim, entry.Pool, "10.1.5.0/24"), site.Keys{s.key("victim.key"), s.Registrar()}))
+	s.wantNoOffer(ruling, given.Index, "the trustees' ruling")
+}
+
 func TestNoNoticeOffersACopyOfASaleThatWasVoidedByName(t *testing.T) {
 	s := newScene(t)
 	sold := site.Must(s.Client().Do(s.Context(), sale(victim, entry.Pool, "10.1.5.0/24"), site.Keys{s.key("victim.key"), s.Registrar()}))

@@ -37,11 +37,18 @@ func (s *scene) draftsOf(told string) (files []string) {
 	return files
 }
 
-// repeatsOf returns each command that a holder's notice gives to make a change again, in its order.
+// repeatsOf returns each command that makes a change in a holder's notice again, in its order. A voided return to the pool is made afresh.
 func (s *scene) repeatsOf(holder string) (commands []string) {
 	file := s.noticeOf(holder)
-	for _, found := range regexp.MustCompile(`change again NOTICE (\d+)`).FindAllStringSubmatch(s.run("verify", file), -1) {
-		commands = append(commands, "change again "+file+" "+found[1])
+	n := site.Must(notice.Verify(s.Founding, site.Must(os.ReadFile(file))))
+	told := s.run("verify", file)
+	for _, u := range n.Undone {
+		if back, ok := u.Change.Op.(*entry.Transfer); ok && u.Own && back.To == entry.Pool && !u.Again {
+			s.Expect(told, fmt.Sprint(`(?i)entry `, u.Index, `\b`))
+			commands = append(commands, fmt.Sprint("transfer ", back.Range, " --to pool"))
+		} else if strings.Contains(told, fmt.Sprintf("change again NOTICE %d\n", u.Index)) {
+			commands = append(commands, fmt.Sprint("change again ", file, " ", u.Index))
+		}
 	}
 	return commands
 }

@@ -59,6 +59,17 @@ func TestNoCommandTakesAShortIdentityForASquatter(t *testing.T) {
 	s.Recover(0, "--ruling", s.ruling, "--member-key", fmt.Sprint(both[1], "=", newKey))
 }
 
+func TestDigitsThatAreAlsoAHandleNameNoKey(t *testing.T) {
+	s := newInquest(t)
+	sale, digits := s.sell(s.sellersKey), s.sellersKey.Public().String()[:20] // too many for an AS number
+	squatter, _ := s.Enrol(s.Client(), digits)
+	s.must("audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	s.wantRefusal([]string{"explain", "--dir", s.AuditDir, "key:" + digits, "--rule", "stolen", "--ruling", s.ruling}, "key:holder:"+squatter.String())
+	s.wantStep(1, "is a holder's handle", "--stolen", digits+"@"+sale)
+	s.rule("--stolen", s.sellersKey.Public().String()[:21]+"@"+sale)
+	s.wantStanding(sale, false)
+}
+
 func TestAHandleThatTwoHaveOrThatIsANumberSelectsNeither(t *testing.T) {
 	s, thief := newInquest(t), sig.GenerateKey()
 	s.do(&entry.AddNumbers{Range: site.Block("AS21461")}, s.Registrar())

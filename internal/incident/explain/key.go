@@ -140,7 +140,7 @@ func (c Case) Keys() []*NamedKey {
 }
 
 // FindKey returns the one key that name stands for in a question: its digits or the first of them, "registrar",
-// or its holder. Members choose their handles, so digits never name a holder unless "holder:" comes first.
+// or its holder. Members choose their handles, so digits that are also a handle are refused.
 func (c Case) FindKey(s *state.State, name string) (sig.PublicKey, error) {
 	if isDigits(name) {
 		return c.KeysByDigits(s)(name)
@@ -177,6 +177,9 @@ func (c Case) KeysByDigits(s *state.State) func(name string) (sig.PublicKey, err
 		if !isDigits(name) {
 			return key, fmt.Errorf("a ruling names a key only by its digits, at least the first %d, and not as %.80q: cadastre explain shows them, if asked about %sHANDLE",
 				names.FewestDigits, name, KeyPrefix)
+		}
+		if squatters := c.Names(s).Handles(name); len(squatters) > 0 {
+			return key, fmt.Errorf("%q is a holder's handle, and may begin another's key: give more of the key's digits, or ask about %sholder:%s", name, KeyPrefix, squatters[0])
 		}
 		matching, digits := map[sig.PublicKey]bool{}, strings.ToLower(name)
 		for key := range known() {

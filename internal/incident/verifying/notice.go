@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/printable"
 	"meridian.example/cadastre/internal/incident/certified"
 	"meridian.example/cadastre/internal/incident/explain"
@@ -107,7 +108,7 @@ func UndoneToShow(n *notice.Notice) (shown []notice.Undone) {
 	seen := map[kindUndone]int{}
 	for _, u := range n.Undone {
 		kind := kindOfUndone(n.Holder, u)
-		if seen[kind]++; seen[kind] <= shownOfEachKind || len(u.Drafts) > 0 || u.Again || len(n.Undone) <= shownWhole {
+		if seen[kind]++; seen[kind] <= shownOfEachKind || len(u.Drafts) > 0 || u.Again || u.Own && u.Change.Op.Code() == entry.CodeTransfer || len(n.Undone) <= shownWhole {
 			shown = append(shown, u)
 		}
 	}
@@ -166,6 +167,8 @@ func howToRepeat(u notice.Undone) string {
 		return "No key that is now this holder's signed it. If it was yours all the same, make it afresh."
 	case set != "":
 		return "It is a page of " + set + ", and is made again with its list."
+	case u.Verdict.Class == verdict.Voided:
+		return "This holder's key signed it, and the trustees' ruling undid it. It may be a thief's work: make it afresh only if you know that you want it."
 	}
 	return "This holder's key signed it. If you made it, and it is still right, make it afresh."
 }
