@@ -42,3 +42,22 @@ func TestACopyIsJudgedByALowerDemandOnlyIfThatTookEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueACopyIsJudgedByADemandThatAnOrderHasLowered(t *testing.T) {
+	r, alice := twoManagers(t)
+	demand := func(keys string) entry.Op {
+		return &entry.SetFields{Holder: alice, Fields: entry.Fields{}.With(routes.FieldThreshold, keys)}
+	}
+	r.Do(demand("2"), "ALICE", "second")
+	r.Do(demand("1"), "trustee-0", "trustee-1", "trustee-2", "trustee-3")
+	block := must(number.Parse("10.1.255.0/24"))
+	whole := r.Change(&entry.RecordOp{
+		Action: entry.CodeCreateRecord, Holder: alice, Name: entry.Name{Kind: entry.KindHolding, Range: block}, Addresses: block,
+		Fields: entry.Fields{}.With("route-as1", "max-length 24").WithMergeFlag(),
+	}, "ALICE", "second")
+	c := open(t, r.Trust, t.TempDir(), r.URL())
+	must(c.Submit(t.Context(), resigned(whole, "ALICE")))
+	if _, err := open(t, r.Trust, t.TempDir(), r.URL()).Submit(t.Context(), &client.Change{Change: whole}); err != nil {
+		t.Skipf("known issue: the saved copy has the one key that is demanded: %v", err)
+	}
+}

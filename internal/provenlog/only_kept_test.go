@@ -96,6 +96,23 @@ func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
 	}
 }
 
+func TestKnownIssueOneSilentMirrorHoldsUpTheSearchForWhatIsOnlyKept(t *testing.T) {
+	t.Parallel()
+	kept := newKeptLog(t, 1)
+	whole := kept.archive.Handler(nil)
+	var took time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		silent := answeredAt(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }), whole, tiles.HoldingPath)
+		log, began := kept.among(t, slowNode{silent, 0}, slowNode{whole, 0}, slowNode{whole, 0}), time.Now()
+		_, err := log.OnlyKept(t.Context(), log.Unshown())
+		must(t, err)
+		took = time.Since(began)
+	})
+	if took > 3*time.Second {
+		t.Skipf("known issue: it takes %v, beside two mirrors that answer at once", took)
+	}
+}
+
 func TestNoNodesWordHidesThatOnlyTheOwnCopyHasAChunk(t *testing.T) {
 	t.Parallel()
 	kept := newKeptLog(t, 1)

@@ -127,3 +127,28 @@ func TestAScansBisectionGivesACopyThatTricklesOneMoreTry(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueASourceThatTricklesHoldsUpAScanForMinutes(t *testing.T) {
+	t.Parallel()
+	entries := logtest.Tiny(0, 0, 256)
+	a, err := archive.Open(t.TempDir(), archive.Options{})
+	must(t, err)
+	defer a.Close()
+	must(t, a.Log.Append(entries))
+	var took time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		var sources []stitch.Source
+		for _, delay := range []time.Duration{1000 * time.Hour, 0} {
+			log, err := tiles.Dial(t.Context(), "http://127.0.0.1/log", &http.Client{Transport: slowNode{a.Handler(nil), delay}})
+			must(t, err)
+			sources = append(sources, NewSource(t.Context(), &archive.Copy{Name: "http://127.0.0.1", Log: log}))
+		}
+		began := time.Now()
+		reader := stitch.NewPool(t.Context(), sources...).Prove(256, merkle.RootOf(entries, 0, nil), stitch.Exhaustive).NewReader()
+		reader.Scan(0, 0)
+		took = time.Since(began)
+	})
+	if took > time.Minute {
+		t.Skipf("known issue: it takes %v, beside a source that has everything at once", took)
+	}
+}

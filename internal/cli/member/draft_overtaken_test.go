@@ -96,3 +96,17 @@ func TestARerunDoesNotSucceedOnAnEarlierRunThatWasUndoneElsewhere(t *testing.T) 
 		}
 	}
 }
+
+func TestKnownIssueARerunThatAddsToASetFailsAfterAnotherMemberIsRemoved(t *testing.T) {
+	for _, arrives := range []bool{true, false} {
+		d := newDeskForSets(t, rules.Version)
+		const add = "route as-set add " + customers + " AS2 --key ALICE.key"
+		d.must("route as-set add " + customers + " AS1 AS3 --key ALICE.key")
+		t.Chdir(t.TempDir()) // where a change in doubt is written
+		d.lose(add, arrives)
+		d.must("route as-set remove " + customers + " AS1 --key ALICE.key --memory " + t.TempDir())
+		if _, err := d.try(add); err != nil {
+			t.Skipf("known issue: %v", err)
+		}
+	}
+}

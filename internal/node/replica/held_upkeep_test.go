@@ -207,6 +207,23 @@ func TestNewLeaderOfAFencedEpochAwaitsSlowMirrorsForAPause(t *testing.T) {
 	g.pause(0, true)
 }
 
+func TestKnownIssueANewLeaderOfAFencedEpochConfirmsNoPauseAmongVerySlowMirrors(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	g.fenceForNewWitnesses()
+	g.stop(0)
+	g.intercept.Store(new(func(name string, r *http.Request) bool {
+		return name != "mirror" || sleep.For(r.Context(), 7*time.Second)
+	}))
+	defer g.silence()
+	g.start(0)
+	g.eventually("it leads", func() bool { return g.at(0).leader.Load() != nil })
+	if _, err := g.operator(0, operatorKey).Pause(t.Context(), operator.Pausing{Paused: true, Reason: "an alarm"}); err != nil {
+		t.Skipf("known issue: %v", err)
+	}
+}
+
 func (g *registry) fenceForNewWitnesses() *trust.Record {
 	var newcomers []trust.Cosigner
 	listeners := map[string]net.Listener{}

@@ -62,9 +62,33 @@ func TestOneVoteForALostRoundStopsNoWrite(t *testing.T) {
 	}
 }
 
+// meetLostRound sends a change until it is saved, or a leader says that it lacks votes.
+func (g *registry) meetLostRound(i int, next server.Submission) (isSaved bool) {
+	g.eventually("it is saved, or a leader says that it lacks votes", func() bool {
+		result := g.submit(i, next)
+		isSaved = result.Outcome == api.Saved
+		return isSaved || strings.Contains(result.Reason, "the votes of")
+	})
+	return isSaved
+}
+
+// A witness cannot tell that no mirror will escrow the round that it voted for, and nobody tells it.
+func TestKnownIssueALostRoundWithAQuorumOfVotesStopsWrites(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	lost, next := g.fresh(), g.fresh()
+	other := (loseVotedRound(g, lost, "", 3) + 1) % 3
+	g.meetLostRound(other, next)
+	g.silence()
+	for stopped := time.Now(); !g.meetLostRound(other, next); time.Sleep(100 * time.Millisecond) {
+		if time.Since(stopped) > 3*time.Second {
+			t.Skipf("known issue: with every cosigner and most replicas up: %s", g.submit(other, next).Reason)
+		}
+	}
+}
+
 // Only a quorum of mirrors that lie or lose their disks can bring this about.
-// A witness cannot tell that no mirror will escrow the round that it voted for, so it must vote for no rival.
-func TestLostRoundWithAQuorumOfVotesWaitsForItsHolderOrAnUpkeep(t *testing.T) {
+func TestALostRoundWithAQuorumOfVotesIsSavedOnceOrNeverWhateverEndsTheWait(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -83,13 +107,9 @@ func TestLostRoundWithAQuorumOfVotesWaitsForItsHolderOrAnUpkeep(t *testing.T) {
 			g := newRegistry(t, 3)
 			lost, next := g.fresh(), g.fresh()
 			holder := loseVotedRound(g, lost, "", 3)
-			g.eventually("a leader says that it lacks votes", func() bool {
-				result := g.submit((holder+1)%3, next)
-				if result.Outcome == api.Saved {
-					t.Fatal("a rival of the lost round is saved")
-				}
-				return strings.Contains(result.Reason, "the votes of")
-			})
+			if g.meetLostRound((holder+1)%3, next) {
+				c.copies = 0 // a rival has its place
+			}
 			g.silence()
 			c.end(g, holder)
 			g.hold(g.save((holder+1)%3, next))

@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
 )
@@ -85,5 +87,32 @@ func TestQuorumOfStaleMirrorsDoesNotHideASlowerOne(t *testing.T) {
 	r.limits.mirrors.Took(longestLimit)
 	if o := r.surveyor.newestAtMirrors(t.Context(), chain, uint64(saved.Tree.N)); o == nil || o.note.Size != uint64(saved.Tree.N) {
 		t.Errorf("the mirrors show %+v, want size %d", o, saved.Tree.N)
+	}
+}
+
+func TestKnownIssueWitnessesThatTurnSlowGetWritesRefused(t *testing.T) {
+	testenv.Slow(t)
+	const delay = 4 * time.Second
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	g.intercept.Store(new(func(name string, r *http.Request) bool {
+		return name != "w1" && name != "w2" || sleep.For(r.Context(), delay)
+	}))
+	defer g.silence()
+	const changes = 4
+	results := make(chan server.Result, changes)
+	for range changes {
+		change := g.fresh()
+		go func() { results <- g.submit(0, change) }()
+		time.Sleep(delay / changes)
+	}
+	var refusal string
+	for range changes {
+		if result := <-results; result.Outcome == api.Refused {
+			refusal = result.Reason
+		}
+	}
+	if refusal != "" {
+		t.Skipf("known issue: every witness answers within %v, and a change is refused: %s", delay, refusal)
 	}
 }

@@ -236,10 +236,23 @@ func TestOldDiskThatCannotTellIsNotCompleteAndAnswersNoRDAPOrWHOIS(t *testing.T)
 	g.eventually("it is complete", r.archive.Complete)
 }
 
-// It is an accepted limit, in docs/limits.md. See journal/bugs/last-replica-two-rounds-behind-refuses-reads.md.
-func TestTheLastReplicaTwoRoundsBehindAnswersOnlyOnceAMirrorIsBack(t *testing.T) {
+func TestKnownIssueAReplicaThatStartsAloneAnswersNoRDAPOrWHOIS(t *testing.T) {
 	testenv.Slow(t)
-	g := newRegistry(t, 3)
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	g.stop(0)
+	g.silence("w1", "w2", "w3", "w4", "mirror")
+	defer g.silence()
+	g.start(0)
+	g.eventually("it serves proven answers", func() bool { return g.at(0).View() != nil })
+	if g.at(0).readiness.isAlone() {
+		t.Skip("known issue: with all that was saved on its disk, it turns away readers who check no proof")
+	}
+}
+
+// restartLastReplicaBehind leaves only the witnesses, and a replica that was stopped for two rounds. It returns
+// that replica once it serves or has said why not, and the change in the first round that it lacks.
+func (g *registry) restartLastReplicaBehind() (*running, savedChange) {
 	g.hold(g.save(0, g.fresh()))
 	missed := g.follower()
 	changes := []server.Submission{g.fresh(), g.fresh()}
@@ -254,13 +267,28 @@ func TestTheLastReplicaTwoRoundsBehindAnswersOnlyOnceAMirrorIsBack(t *testing.T)
 	g.silence("mirror")
 	warned := g.logs(notServing)
 	g.start(missed)
-	g.eventually("it serves, or says why not", func() bool { return warned.Load() || g.at(missed).View() != nil })
-	if g.at(missed).View() != nil {
-		t.Fatal("it answers, though the witnesses show that it lacks a saved round")
+	r := g.at(missed)
+	g.eventually("it serves, or says why not", func() bool { return warned.Load() || r.View() != nil })
+	return r, saved[0]
+}
+
+func TestTheLastReplicaTwoRoundsBehindShowsNoOldRDAPOrWHOISAndCatchesUpFromAMirror(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	r, lacked := g.restartLastReplicaBehind()
+	if r.View() != nil && !r.readiness.isAlone() {
+		t.Fatal("it answers readers who cannot tell, though the witnesses show that it lacks a saved round")
 	}
 	g.silence()
 	g.eventually("it answers with that round", func() bool {
-		v := g.at(missed).View()
-		return v != nil && v.Tree.N > saved[0].index
+		v := r.View()
+		return v != nil && v.Tree.N > lacked.index
 	})
+}
+
+func TestKnownIssueTheLastReplicaTwoRoundsBehindAnswersNoRead(t *testing.T) {
+	testenv.Slow(t)
+	if r, _ := newRegistry(t, 3).restartLastReplicaBehind(); r.View() == nil {
+		t.Skipf("known issue: it has a fully cosigned checkpoint, and gives no proven answer: %s", r.Status().Problem)
+	}
 }

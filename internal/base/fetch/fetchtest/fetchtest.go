@@ -42,6 +42,7 @@ func (t transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	reply := httptest.NewRecorder()
 	t.server.ServeHTTP(reply, req)
 	resp := reply.Result()
+	resp.Request = req
 	if t.link.Spares != nil && t.link.Spares(req) {
 		return resp, nil
 	}
