@@ -33,4 +33,4 @@ The case is narrow. A recovery ends only when a quorum of mirrors cosigns, so al
 
 A second model went over this argument after release 0.5.0, added the rows on a digest and on fetching first, and found no gap. It wrote no code.
 
-**Test.** `TestASeedLinksAnOldCheckpointOnlyOnceACopyIsInReach`. This is an accepted limit.
+**Test.** `TestKnownIssueASeedAloneLinksNoOldCheckpoint`, and `TestASeedLinksAnOldCheckpointTrulyOnceACopyIsInReach`. It was a limit until 0.18.0, and is a known issue again, since it breaks P4.

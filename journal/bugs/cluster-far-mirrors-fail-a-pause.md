@@ -12,4 +12,4 @@
 
 **Cost.** One more round trip, for a pause or hold at such a leader.
 
-**Still open.** The survey can take 2.5 of the request's 8 s, so mirrors that take over 5 s count as down. The pause is then in force, but not confirmed.
+**Still open.** The survey can take 2.5 of the request's 8 s, so mirrors that take over 5 s count as down. The pause is then in force, but not confirmed, and the refusal still blames an earlier change. `TestKnownIssueANewLeaderOfAFencedEpochConfirmsNoPauseAmongVerySlowMirrors` shows it with a mirror that takes 7 s.

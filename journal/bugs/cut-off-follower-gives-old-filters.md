@@ -10,4 +10,4 @@
 
 **Test.** `TestAFollowerGivesFiltersInAnOutageOnlyWhileTheWitnessesVouchForIt`, seen failing.
 
-**Cost.** Filters stop while no quorum of witnesses answers, or while more have a later round than a quorum can spare, even if it was never saved.
+**Cost.** Filters stop while no quorum of witnesses answers, or while more have a later round than a quorum can spare, even if it was never saved. The first breaks P4, and is open: `TestKnownIssueAFollowerGivesNoFiltersWithoutAQuorumOfWitnesses`. A quorum of mirrors with no later round would show as well that the follower is current. That was not tried.

@@ -14,6 +14,6 @@
 
 ## Why no fix exists
 
-What is left is one wait of 15 s, when no fresh checkpoint comes and witnesses hang, or an upstream hangs and the witnesses cannot vouch for the others (`TestAFollowerThatStartsAnswersNothingWhileItWaitsForWitnessesThatHang`).
+What is left is one wait of 15 s, when no fresh checkpoint comes and witnesses hang, or an upstream hangs and the witnesses cannot vouch for the others. The argument below leaves the mirrors out, so this is [a known issue again](core-starting-follower-is-silent-in-an-outage.md).
 
 Take a follower whose upstreams show an old checkpoint. In one history the witnesses are cut off, and it should answer. In another they reply after 14 s that later rounds were saved, and it must not. It sees the same for those 14 s. A shorter limit only trades the silence for old answers.

@@ -18,4 +18,4 @@ right answer, so the wrong answer is the worse bug. What the refusal costs is na
 replica catches up from any one mirror. A replica that keeps running serves in both cases.
 
 **Test.** `TestOldDisksAnswerNoReadWhileTheMirrorIsDown` in `internal/replica` holds the choice. Its second case is the lone replica.
-A test once asked for the other promise, on an intact disk. By the argument above, both cannot pass. So this is an accepted limit: `TestTheLastReplicaTwoRoundsBehindAnswersOnlyOnceAMirrorIsBack`.
+A test once asked for the other promise, on an intact disk. By the argument above, both cannot pass. So this was called a limit until 0.18.0. It is [a known issue again](core-last-replica-refuses-reads-in-an-outage.md).

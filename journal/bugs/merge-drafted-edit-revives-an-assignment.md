@@ -13,7 +13,7 @@ And as in 0.12.0, a holder's key stopped an order by deleting its record, if the
 
 **Cost.** The draft shows one more emptied field. A leader of 0.12.0 or earlier ignores it, and so does a recovery's replay.
 
-**An accepted limit** (`TestADraftedEditOfAnAssignmentIsRefusedAfterALaterOneAndLosesNothing`). Of two such drafts of different fields, the earlier is refused once the later is saved. 0.12.0 saved both, if they were orders or had one head. Validity ranks merges so, and admission cannot change that.
+**Still open** (`TestKnownIssueDraftedEditsOfAnAssignmentMustKeepTheirOrder`), until new rules tell such an edit from a merge. Of two such drafts of different fields, the earlier is refused once the later is saved. 0.12.0 saved both, if they were orders or had one head. Validity ranks merges so, and admission cannot change that.
 
 ## Why no fix exists
 

@@ -12,4 +12,4 @@
 
 **Cost.** The client's scan also keeps the changes that remove a party's fields.
 
-**Left.** After any other lowering, as by an order, the client still asks for the higher number.
+**Left.** After any other lowering, as by an order, the client still asks for the higher number (`TestKnownIssueACopyIsJudgedByADemandThatAnOrderHasLowered`).

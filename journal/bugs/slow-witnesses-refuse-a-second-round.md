@@ -11,4 +11,4 @@ internal/replica/lead, then takes one long wait for an outage, and only two for 
 
 Going by one wait would leave changes without their prompt refusal in an outage that follows another. Not tried: a probe that starts late in the first wait, which returns with the others after an outage, and later among slow witnesses.
 
-**Test.** `TestWitnessesThatTurnSlowGetWritesRefusedForTwoRoundsOnly`.
+**Test.** `TestWitnessesThatStaySlowGetNoWriteRefusedAfterTwoRounds`. The first two rounds are [a known issue again](core-slow-witnesses-get-writes-refused.md).

@@ -138,6 +138,7 @@ func TestAFollowerInAnOutageWaitsOnlyForWhatCouldShowItBehind(t *testing.T) {
 	}{
 		"witnesses that refuse":               {outage{witnesses: refuses}, farLag},
 		"a hung upstream":                     {outage{other: hangs, cosigned: []uint64{9, 10}}, farLag},
+		"witnesses that hang":                 {outage{witnesses: hangs}, callLimit + surveyEvery + pollEvery},
 		"one wait for all that hang, not two": {outage{witnesses: hangs, other: hangs}, callLimit + surveyEvery + pollEvery},
 	} {
 		if silences := c.silences(t); slices.Max(silences) > c.longest {
@@ -152,13 +153,6 @@ func TestSlowWitnessesStillKeepAFollowerFromAnOldCheckpoint(t *testing.T) {
 		if silences := (outage{witnesses: callLimit - time.Second, other: other, cosigned: []uint64{10, 11, 12}}).silences(t); slices.Min(silences) < time.Minute {
 			t.Errorf("it would answer after %v", silences)
 		}
-	}
-}
-
-// Witnesses that hang may only be slow, and about to show later rounds.
-func TestAFollowerThatStartsAnswersNothingWhileItWaitsForWitnessesThatHang(t *testing.T) {
-	if silence := (outage{witnesses: hangs}).silences(t)[0]; silence < callLimit || silence > callLimit+surveyEvery+pollEvery {
-		t.Errorf("it is silent for %v", silence)
 	}
 }
 

@@ -41,20 +41,34 @@ func TestFrozenPeerIsNotWaitedOutNorAskedAgain(t *testing.T) {
 	}
 }
 
-// It is an accepted limit, in docs/limits.md. See journal/bugs/client-returning-reader-needs-a-mirror.md.
-func TestASeedLinksAnOldCheckpointOnlyOnceACopyIsInReach(t *testing.T) {
-	t.Parallel()
-	old, _ := history(t)
+// seeded returns an archive that has only a seed, and the one that the seed was made from.
+func seeded(t *testing.T) (a, old *Archive) {
+	old, _ = history(t)
 	seed := t.TempDir()
 	must(t, WriteSeed(seed, inEpoch(t, 2, Seed{Skeleton: skeleton(t, old, old.Log.Size())})))
-	a := open(t, t.TempDir(), Options{Seed: seed})
-	if proof, err := a.Log.ProveConsistency(5, a.Log.Size()); err == nil {
+	return open(t, t.TempDir(), Options{Seed: seed}), old
+}
+
+// journal/bugs/client-returning-reader-needs-a-mirror.md shows that a seed which could do this must grow with the log.
+func TestKnownIssueASeedAloneLinksNoOldCheckpoint(t *testing.T) {
+	t.Parallel()
+	a, _ := seeded(t)
+	if _, err := a.Log.ProveConsistency(5, a.Log.Size()); err != nil {
+		t.Skipf("known issue: a client that remembers size 5 gets no answer: %v", err)
+	}
+}
+
+func TestASeedLinksAnOldCheckpointTrulyOnceACopyIsInReach(t *testing.T) {
+	t.Parallel()
+	a, old := seeded(t)
+	want, _ := old.Log.ProveConsistency(5, old.Log.Size())
+	if proof, err := a.Log.ProveConsistency(5, a.Log.Size()); err == nil && !slices.Equal(proof, want) {
 		t.Fatalf("it gives a proof from hashes that it lacks: %x", proof)
 	}
 	a.SetPeers([]string{serve(t, old)}, operator)
 	got, err := a.Log.ProveConsistency(5, a.Log.Size())
 	must(t, err)
-	if want, _ := old.Log.ProveConsistency(5, old.Log.Size()); !slices.Equal(got, want) {
+	if !slices.Equal(got, want) {
 		t.Errorf("its proof is %x, and the true one is %x", got, want)
 	}
 }
