@@ -40,6 +40,8 @@
 // `head`. `REGISTRY` is the first half of the registry's identity. `DIR` is `$CADASTRE_MEMORY`, or `cadastre`
 // under `$XDG_STATE_HOME` or `~/.local/state`. A damaged file is an error, never a fresh start. Processes may
 // share the memory, but a stopped one that holds its `flock` makes the others' calls time out.
+// If a watch shows a checkpoint that it cannot save there, it leaves the empty file `seen-EPOCH-SIZE` beside `head`,
+// and no call accepts an earlier one.
 // `DIR/REGISTRY/pending` holds the changes that were sent and not yet settled, which programs reach through
 // `Client.Pending`.
 //

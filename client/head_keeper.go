@@ -26,7 +26,9 @@ type headKeeper struct {
 	moved func(toNewEpoch bool)
 
 	// newest is on disk before it is here.
-	newest    atomic.Pointer[Head]
+	newest atomic.Pointer[Head]
+	// unsaved is the newest checkpoint that a watch has shown and could not save, or nil.
+	unsaved   atomic.Pointer[checkpoint.Number]
 	recent    recentHeads
 	fetches   singleflight.Group
 	checks    singleflight.Group
@@ -46,6 +48,9 @@ func (k *headKeeper) chain() *trust.Chain {
 func (k *headKeeper) setNewest(h *Head) {
 	old := k.newest.Swap(h)
 	k.recent.add(h)
+	if seen := k.unsaved.Load(); seen != nil && !h.Number.Less(*seen) {
+		k.unsaved.CompareAndSwap(seen, nil)
+	}
 	k.moved(old == nil || old.chain.Current().Number != h.chain.Current().Number)
 }
 
@@ -61,6 +66,9 @@ func (k *headKeeper) checkFresh(n checkpoint.Number, floor *Head) error {
 	}
 	if floor != nil && n.Less(floor.Number) {
 		return fmt.Errorf("%w: %s, not %s", ErrStale, n, floor.Number)
+	}
+	if seen := k.unsaved.Load(); seen != nil && n.Less(*seen) {
+		return fmt.Errorf("%w: %s, not %s", ErrStale, n, *seen)
 	}
 	return nil
 }
@@ -245,12 +253,24 @@ func (k *headKeeper) withStored(guard func(func() error) error, then func() erro
 		if err != nil {
 			return err
 		}
+		k.loadUnsaved()
 		return then()
 	})
 	if was != nil && adopted != nil {
 		k.announce(was, adopted, false)
 	}
 	return err
+}
+
+// loadUnsaved runs under the memory's mutex.
+func (k *headKeeper) loadUnsaved() {
+	var saved checkpoint.Number
+	if h := k.newest.Load(); h != nil {
+		saved = h.Number
+	}
+	if seen := k.memory.Seen(saved); saved.Less(seen) {
+		k.unsaved.Store(&seen)
+	}
 }
 
 // advance runs under the memory's lock. It reports whether the newest head has

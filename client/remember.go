@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/client/internal/headfile"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/trust"
@@ -24,7 +25,8 @@ type LogCopy interface {
 var ErrBadCopy = errors.New("that copy of the log does not prove the checkpoint")
 
 // Remember takes in a checkpoint that the caller has read elsewhere, as a watch does from the mirrors.
-// No client with the same memory then accepts an older one. chain must reach the checkpoint's epoch.
+// No client with the same memory then accepts an older one, even if the disk is full or another process has the memory's lock:
+// only the checkpoint's number is then kept. chain must reach the checkpoint's epoch.
 func (c *Client) Remember(ctx context.Context, chain *trust.Chain, signed *checkpoint.Signed, log LogCopy) error {
 	hasSeen := func() bool {
 		newest := c.Head()
@@ -58,12 +60,18 @@ func (m *memory) cancelIfBlocked(ctx context.Context, cancel context.CancelCause
 	}
 }
 
-func (k *headKeeper) remember(ctx context.Context, shown *trust.Chain, signed *checkpoint.Signed, log LogCopy) error {
+func (k *headKeeper) remember(ctx context.Context, shown *trust.Chain, signed *checkpoint.Signed, log LogCopy) (err error) {
 	known := k.chain()
 	chain, verified, err := k.follow(known, signed, shown.Records(known.Current().Number))
 	if err != nil {
 		return err
 	}
+	defer func() {
+		cannotSave := errors.As(err, new(headfile.Error)) || errors.Is(err, context.Canceled) && k.memory.Blocked() != nil
+		if cannotSave && k.memory.MarkSeen(verified.Number) == nil {
+			err = k.catchUpWithMemory()
+		}
+	}()
 	wire, err := headIn(log, signed)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadCopy, err)

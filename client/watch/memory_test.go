@@ -2,7 +2,8 @@ package watch
 
 import (
 	"context"
-	"strings"
+	"errors"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -58,23 +59,45 @@ func TestAStoppedProcessWithTheMemorysLockHoldsNoEventBack(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
 	r, alice, thief, now := aliceAndThief(t)
-	c := open(t, r.Clone())
-	_, err := c.Refresh(t.Context())
+	trailing := client.Options{Dir: t.TempDir(), Replicas: []string{r.Clone().URL()}, Timeout: 3 * time.Second}
+	c, err := client.New(r.Trust, trailing)
 	logtest.Must(t, err)
+	defer c.Close()
+	_, err = c.Refresh(t.Context())
+	logtest.Must(t, err)
+	running, err := client.New(r.Trust, trailing)
+	logtest.Must(t, err)
+	defer running.Close()
 	steal(r, alice, thief, "10.1.5.0/24")
 	dir, err := durable.Lock(c.Dir())
 	logtest.Must(t, err)
-	defer dir.Close()
 
-	events, warned := 0, false
-	options := Options{Mirrors: []string{new(mirror).serve(t, r)}, Trouble: func(err error) {
-		warned = warned || strings.Contains(err.Error(), "holds the lock")
-	}}
+	events, options := 0, Options{Mirrors: []string{new(mirror).serve(t, r)}}
 	options.Resume(now)
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
 	_, err = Follow(ctx, c, "ALICE", options, func(Event) error { events++; stop(); return nil })
-	if events != 1 || !warned {
-		t.Errorf("%d events, warned %v: %v", events, warned, err)
+	if events != 1 {
+		t.Errorf("%d events: %v", events, err)
+	}
+	if a, err := running.Find(t.Context(), "10.1.5.0/24"); !errors.Is(err, client.ErrStale) {
+		t.Errorf("a client that was running gives %v, %v", a, err)
+	}
+	logtest.Must(t, dir.Close())
+	later, err := client.New(r.Trust, trailing)
+	logtest.Must(t, err)
+	defer later.Close()
+	if a, err := later.Find(t.Context(), "10.1.5.0/24"); !errors.Is(err, client.ErrStale) {
+		t.Errorf("a later client gives %v, %v", a, err)
+	}
+	r.Pad(1)
+	trailing.Replicas = []string{r.URL()}
+	current, err := client.New(r.Trust, trailing)
+	logtest.Must(t, err)
+	defer current.Close()
+	_, err = current.Refresh(t.Context())
+	logtest.Must(t, errors.Join(err, later.Reread()))
+	if marks, _ := filepath.Glob(filepath.Join(c.Dir(), "seen-*")); len(marks) > 0 {
+		t.Errorf("%v outlast a newer head", marks)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/retry"
 )
@@ -82,15 +83,15 @@ func (f *File) Save(value any) error {
 	return nil
 }
 
-// Changed reports whether the file may have a newer head than the client has taken in. That includes one
+// Changed reports whether the file may have a newer head than the client has taken in, or a mark is new. That includes a head
 // that the client is itself just saving, since another process can already read that one, and show it.
 func (f *File) Changed() bool {
 	known := f.known.Load()
 	info, err := os.Stat(f.path())
 	if err != nil {
-		return !errors.Is(err, fs.ErrNotExist)
+		return !errors.Is(err, fs.ErrNotExist) || f.Seen(checkpoint.Number{}) != checkpoint.Number{}
 	}
-	return known == nil || !os.SameFile(known.info, info)
+	return known == nil || !os.SameFile(known.info, info) || !known.info.ModTime().Equal(info.ModTime())
 }
 
 // open returns the head file, to be marked as known. If it cannot, it returns nil, and the next call reads it again.
