@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/routes"
@@ -32,11 +33,9 @@ func (r *Review) awaitParty(party *state.Holder, op entry.Op) {
 	}
 	role, alone := rules.RoleFor(op)
 	need := map[entry.Roles]int{entry.RoleTransfer: party.TransferThreshold, entry.RoleManage: party.ManageThreshold}[role]
-	demand, _ := routes.ParseThreshold(party.Fields[routes.FieldThreshold])
-	now := pastKeys{map[entry.HolderID]*state.Holder{party.ID: party}, map[entry.HolderID]int{party.ID: demand}}
 	switch lacking := need - countSigned(party, role, keys); {
 	case party.Authorizes(op, keys):
-		if rules.LacksDemandedKeys(now, op, keys) {
+		if lacksDemandedKeys(party, op, keys) {
 			r.await("another key of %q, for its %s", party.Handle, routes.FieldThreshold)
 		}
 	case role == 0:
@@ -48,4 +47,33 @@ func (r *Review) awaitParty(party *state.Holder, op entry.Op) {
 	default:
 		r.await("%d contacts of %q with the %s role", lacking, party.Handle, role)
 	}
+}
+
+func lacksDemandedKeys(party *state.Holder, op entry.Op, keys []sig.PublicKey) bool {
+	demand, _ := routes.ParseThreshold(party.Fields[routes.FieldThreshold])
+	now := pastKeys{map[entry.HolderID]*state.Holder{party.ID: party}, map[entry.HolderID]int{party.ID: demand}}
+	return rules.LacksDemandedKeys(now, op, keys)
+}
+
+// CountsFor reports whether a key's signature brings op any nearer to what the rules ask of a party.
+// It does if it can take the place of one among the fewest keys, each with every role, that would be enough.
+func CountsFor(party *state.Holder, op entry.Op, key sig.PublicKey) bool {
+	staffed := *party
+	staffed.Contacts = slices.Clone(party.Contacts)
+	suffice := func(keys []sig.PublicKey) bool {
+		return staffed.Authorizes(op, keys) && !lacksDemandedKeys(&staffed, op, keys)
+	}
+	var others []sig.PublicKey
+	for n := range 256 { // no threshold or demand is higher
+		if suffice(append(others, key)) {
+			return true
+		}
+		standIn := trialKey
+		standIn[1] = byte(n)
+		others, staffed.Contacts = append(others, standIn), append(staffed.Contacts, state.Contact{Key: standIn, Roles: entry.AllRoles})
+		if suffice(others) {
+			break
+		}
+	}
+	return false
 }

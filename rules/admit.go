@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
 
@@ -237,15 +238,25 @@ func (m admission) approved(what string) error {
 	return refuse(RefusedApproval, "%s also needs the signature of a current registrar key", what)
 }
 
-func (m admission) handle(id entry.HolderID, handle string) error {
+// CheckHandle refuses to give a holder a handle that is malformed, or that holdersOf shows to be another's.
+func CheckHandle(holdersOf func(handle string) []entry.HolderID, id entry.HolderID, handle string) error {
 	if !wellFormedHandle(handle) {
 		return refuse(RefusedHandle, "handle %.80q must be 1 to 63 letters, digits, dots, dashes or underscores, and not read as a number", handle)
 	}
-	if other, taken := otherHolder(m.d, id, handle); taken {
-		return refuse(RefusedHandle, "handle %q belongs to holder %s", handle, other.Short())
+	for _, other := range holdersOf(handle) {
+		if other != id {
+			return refuse(RefusedHandle, "handle %q belongs to holder %s", handle, other.Short())
+		}
 	}
 	if NamesThePool(handle) && id != entry.Pool {
 		return refuse(RefusedHandle, "handle %q always means the pool: choose another", handle)
+	}
+	return nil
+}
+
+func (m admission) handle(id entry.HolderID, handle string) error {
+	if err := CheckHandle(m.d.HoldersByHandle, id, handle); err != nil {
+		return err
 	}
 	if other, taken := importedAs(m.d, id, handle); taken {
 		return refuse(RefusedHandle, "handle %q is the key under which holder %s was imported", handle, other.Short())
@@ -312,6 +323,14 @@ func (m admission) count(id entry.HolderID, roles entry.Roles, without *sig.Publ
 	return n
 }
 
+// CheckEdge refuses a transfer that would cut an assignment. Run is an unbroken run of the record's live pieces.
+func CheckEdge(op *entry.Transfer, name entry.Name, run number.Range) error {
+	if name.Kind == entry.KindAssignment && run.Overlaps(op.Range) && !op.Range.Contains(run) {
+		return refuse(RefusedOverlap, "%s straddles the edge of %s: delete it, or transfer all of it", name, op.Range)
+	}
+	return nil
+}
+
 func (m admission) transfer(op *entry.Transfer, now time.Time) error {
 	if HasLapsed(op, now.Add(LapseMargin)) {
 		return refuse(RefusedLapsed, "the transfer has lapsed, or does within two hours, at %s: draft it again", time.Unix(int64(op.Expires), 0).UTC().Format(time.RFC3339))
@@ -324,8 +343,8 @@ func (m admission) transfer(op *entry.Transfer, now time.Time) error {
 			continue
 		}
 		for _, run := range liveRuns(name, rec) {
-			if run.Overlaps(op.Range) && !op.Range.Contains(run) {
-				return refuse(RefusedOverlap, "%s straddles the edge of %s: delete it, or transfer all of it", name, op.Range)
+			if err := CheckEdge(op, name, run); err != nil {
+				return err
 			}
 		}
 	}

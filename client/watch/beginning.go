@@ -22,7 +22,7 @@ type beginning struct {
 }
 
 func begin(ctx context.Context, c *client.Client, options *Options, targets []Target) (*beginning, error) {
-	b := &beginning{starter: starter{client: c, options: options}}
+	b := &beginning{starter: starter{client: c, options: options, unanswered: options.ReplicasAreSilent}}
 	for _, target := range targets {
 		m, err := b.start(ctx, target)
 		if err != nil {

@@ -56,6 +56,8 @@ type Options struct {
 	Rests func(Basis)
 	// Drop are numbers to watch no longer. Those that the registry lists as the holder's stay.
 	Drop []number.Range
+	// ReplicasAreSilent says that they have just failed the caller, so a resumed watch does not wait for them as it starts.
+	ReplicasAreSilent bool
 	// Once stops the watch when it reaches the present. It fails if it cannot
 	// show that it has, or cannot learn what a recovery undid.
 	Once bool

@@ -68,7 +68,8 @@ func TestAnyoneCanLookUpAndVerify(t *testing.T) {
 	genuine, err := os.ReadFile(answer)
 	must(t, err)
 	b.choose("Choose a file to verify", writeFile(t, "altered", bytes.Replace(genuine, []byte("registry.example"), []byte("registry.exampla"), 1)))
-	b.sees("That cannot be used")
+	b.sees("Do not rely on this file")
+	b.inspect("verify-false")
 	b.lacks("What it shows")
 
 	b.menu("About")

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -84,6 +85,18 @@ func TestNothingIsSavedBehindAFence(t *testing.T) {
 	b.lacks("Save the receipt")
 	b.inspect("fenced")
 	r.shows(t, "10.40.0.0/24", "AS4200000040", false)
+	b.press("Review it again")
+	b.sees("There is nothing for your key to sign")
+
+	home := r.visit(t, "")
+	evidence := home.download("Save the evidence")
+	home.verify(evidence)
+	home.sees("This fence is genuine", "A log key is stolen")
+	home.inspect("verify-fence")
+	order, err := os.ReadFile(evidence)
+	must(t, err)
+	home.verify(writeFile(t, "altered", []byte(strings.Replace(string(order), "stolen", "secure", 1))))
+	home.sees("Do not rely on this file")
 }
 
 // fence returns once the replica shows the trustees' order.

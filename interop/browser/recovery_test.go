@@ -2,10 +2,12 @@ package browser
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/client"
@@ -38,6 +40,10 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 	b.reload()
 	b.sees("Since you confirmed", mole.String(), "NOT signed by any contact")
 	b.lacks("AS4200000020")
+	b.tick("This was not me*")
+	b.sees("It is a key that is listed as this holder's, but that it had not added")
+	b.lacks("Signed by a contact")
+	b.inspect("dispute-forgery")
 	b.lookUp(m.handle)
 	b.sees(proven, mole.String())
 	b.unfold()
@@ -54,6 +60,11 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 	b.unfold()
 	b.sees(mole.String(), "QUARANTINED")
 	b.inspect("changes-recovered")
+	b.press("Show everything")
+	b.sees("AS4200000020")
+	if n := strings.Count(b.text(), "Let a key sign for SAMPLE-20"); n != 1 {
+		t.Errorf("the forgery is listed %d times:\n%s", n, b.text())
+	}
 	b.press("Dismiss")
 	b.lacks("The registry has been recovered")
 	b.reload()
@@ -82,12 +93,18 @@ func TestAMemberSeesAForgeryAndVerifiesItsRecovery(t *testing.T) {
 		genuine, err := os.ReadFile(file)
 		must(t, err)
 		b.choose("Choose a file to verify", writeFile(t, "altered", bytes.ReplaceAll(genuine, []byte("registry.example"), []byte("registry.exampla"))))
-		b.sees("That cannot be used")
+		b.sees("Do not rely on this file")
 	}
 	b.press("Judge it by a recovery’s certificate")
 	b.choose("Certificates", certificate)
 	b.choose("Choose a file to verify", forged)
 	b.sees("a recovery undid what it shows", "QUARANTINED")
+	b.verify(certificate)
+	b.sees("This certificate is genuine", "#vouches")
+	b.lacks("may not stand")
+	r.recover(t)
+	b.verify(certificate)
+	b.sees("may not stand", "supersedes this one")
 	if must(t, r.Down()); r.Running(r.Page) {
 		t.Error("the page outlives its cluster")
 	}
@@ -156,8 +173,8 @@ func (r *registry) recover(t *testing.T) string {
 	t.Helper()
 	must(t, r.Stop(r.Replicas...))
 	dir := filepath.Join(t.TempDir(), "audit")
-	logKey, _, logErr := r.NewKey("new-log")
-	poolKey, _, poolErr := r.NewKey("new-registrar")
+	logKey, _, logErr := r.NewKey("log-" + rand.Text())
+	poolKey, _, poolErr := r.NewKey("registrar-" + rand.Text())
 	must(t, errors.Join(logErr, poolErr))
 	arguments := []string{"recover", "--trust", r.Trust, "--dir", dir, "--log-key", logKey, "--pool-key", poolKey, "--source", r.Replicas[0].Dir}
 	for _, key := range r.Keys.Trustees[:3] {

@@ -14,8 +14,15 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// Print writes all that an answer has.
+// Print writes all that a saved answer has, and what a lookup would have asked for beside it.
 func Print(w io.Writer, a *state.Answer) {
+	printAnswer(w, a)
+	if a.Query.Kind == state.QueryHolder && a.Holder != nil {
+		fmt.Fprintf(w, "The numbers that it holds are left out: they are the answer to %s.\n", state.Query{Kind: state.QueryHoldings, Holder: a.Holder.ID})
+	}
+}
+
+func printAnswer(w io.Writer, a *state.Answer) {
 	if a.Holding != nil {
 		printHolding(w, *a.Holding)
 	}
@@ -29,8 +36,7 @@ func Print(w io.Writer, a *state.Answer) {
 		printHolding(w, holding)
 	}
 	for _, record := range a.Records {
-		fmt.Fprintf(w, "record   %s  (%s)\n", Title(record), Origin(record.Origin))
-		printFields(w, record.Fields)
+		printRecord(w, a, record)
 	}
 	for _, head := range a.Sets {
 		printSetHead(w, head)
@@ -52,16 +58,42 @@ func Print(w io.Writer, a *state.Answer) {
 	}
 }
 
-// PrintRouted is Print, but for numbers it shows what counts of the routing fields in their place.
+// PrintRouted writes an answer. For numbers it shows what counts of the routing fields in their place.
 func PrintRouted(w io.Writer, a *state.Answer, routing []routes.Data) {
 	shown := *a
 	if a.Query.Kind == state.QueryNumbers {
 		shown.Records = inforce.Describing(a.Records)
 	}
-	Print(w, &shown)
+	printAnswer(w, &shown)
 	for _, d := range routing {
 		fmt.Fprintln(w, strings.Join(d.Lines(), "\n"))
 	}
+}
+
+// printRecord marks the routing fields that a record keeps after they have ended.
+func printRecord(w io.Writer, a *state.Answer, record state.Record) {
+	fmt.Fprintf(w, "record   %s  (%s)\n", Title(record), Origin(record.Origin))
+	holder, numbers := entry.HolderID{1}, record.Name.Range // any member, if the answer names none
+	if a.Holding != nil {
+		holder = a.Holding.Holder
+	}
+	var mark string
+	switch {
+	case record.Name.Kind != entry.KindHolding:
+	case !inforce.MayCount(record, holder):
+		mark = "ENDED, and not in force"
+	case len(record.Pieces(numbers)) > 1 && (a.Holding == nil || !a.Holding.Range.Contains(numbers)):
+		mark = fmt.Sprintf("NOT SHOWN to be in force, so look up %s", numbers)
+	}
+	plain, marked := maps.Clone(record.Fields), map[string]string{}
+	for name, value := range record.Fields {
+		if mark != "" && routes.IsField(name) {
+			marked[mark+": "+name] = value
+			delete(plain, name)
+		}
+	}
+	printFields(w, plain)
+	printFields(w, marked)
 }
 
 func printSetHead(w io.Writer, head state.SetHead) {

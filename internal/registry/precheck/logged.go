@@ -21,7 +21,7 @@ func UnlessDecided(ctx context.Context, c *client.Client, change *client.Change,
 	if objection == nil {
 		return nil
 	}
-	item, failed := findLogged(ctx, c, change)
+	item, failed := FindLogged(ctx, c, change)
 	chain := c.Chain()
 	ended := func(e *trust.Epoch) bool {
 		return e.Context == change.Context && e.Context != chain.Current().Context
@@ -64,8 +64,8 @@ func isInLog(ctx context.Context, c *client.Client, change *client.Change) (bool
 	return false, nil
 }
 
-// findLogged looks for a change in the history of its numbers or its holder. Nil proves nothing.
-func findLogged(ctx context.Context, c *client.Client, change *client.Change) (*history.Item, error) {
+// FindLogged looks for a change in the history of its numbers or its holder. Nil proves nothing.
+func FindLogged(ctx context.Context, c *client.Client, change *client.Change) (*history.Item, error) {
 	var subject history.Subject
 	if numbers, ok := entry.Addresses(change.Op); ok {
 		subject.Range = numbers
@@ -126,7 +126,7 @@ func savedAs(ctx context.Context, c *client.Client, change *client.Change, op *e
 			return h.Index, true, nil
 		}
 	}
-	item, err := findLogged(ctx, c, change)
+	item, err := FindLogged(ctx, c, change)
 	if err != nil {
 		return 0, false, err
 	}

@@ -58,6 +58,7 @@ type Kind string
 
 const (
 	Input       Kind = "input"
+	False       Kind = "false"
 	Refused     Kind = "refused"
 	Alarm       Kind = "alarm"
 	Fenced      Kind = "fenced"

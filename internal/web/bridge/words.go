@@ -1,6 +1,11 @@
 package bridge
 
-import "strings"
+import (
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode"
+)
 
 // rewordings are pairs: a command line's advice, and what a person at the page can do instead. The leader and
 // stored notices use the former, in every release. Advice stays as it is where only a command can follow it.
@@ -28,14 +33,40 @@ var rewordings = []string{
 	"Compare it with cadastre watch --from 0.", "Compare it with Changes.",
 	", or use cadastre history --all.", ", or the holder's history.",
 	"Check each of yours with cadastre route as-set show.", "Look each of yours up.",
+	// Lookups.
+	"; correct it, or put holder: before a handle", ". There is no search by name. If it is an unusual handle, put holder: before it",
 	// The client's memory.
 	"; if it is damaged, remove it, and this client forgets what it has seen", "; clear this site's data, and this browser forgets what it has seen",
 }
 
 var rewording = strings.NewReplacer(rewordings...)
 
+// goWords are what Go's own packages say, and the same for a member.
+var goWords = []struct {
+	pattern *regexp.Regexp
+	plain   string
+}{
+	{regexp.MustCompile(`((Get|Post) "[^"]*": )?net/http: fetch\(\) failed[^\n]*`), "it could not be reached"},
+	{regexp.MustCompile(`((Get|Post) "[^"]*": )?context deadline exceeded`), "the time ran out"},
+	{regexp.MustCompile(`(netip\.)?Parse(Addr|Prefix)\("([^"\\]|\\.)*"\): `), ""},
+}
+
+var escaped = regexp.MustCompile(`\\u[0-9a-f]{4}`)
+
 // Reword gives a message the page's advice. Never pass it what is signed, which must be shown as it is.
-func Reword(message string) string { return rewording.Replace(message) }
+func Reword(message string) string {
+	message = rewording.Replace(message)
+	for _, g := range goWords {
+		message = g.pattern.ReplaceAllString(message, g.plain)
+	}
+	return escaped.ReplaceAllStringFunc(message, func(escape string) string {
+		// Letters of other scripts stay escaped, since they may look like these.
+		if code, _ := strconv.ParseUint(escape[2:], 16, 16); unicode.Is(unicode.Latin, rune(code)) && code < 0x250 {
+			return string(rune(code))
+		}
+		return escape
+	})
+}
 
 // RewordEach is Reword for a list.
 func RewordEach(messages []string) (reworded []string) {

@@ -10,7 +10,7 @@ import (
 
 func TestEachRewordingIsOfAMessageThatExists(t *testing.T) {
 	var source strings.Builder
-	for _, dir := range []string{"rules", "history", "notice", "client/internal/headfile", "internal/incident/verifying", "internal/node/replica/holds"} {
+	for _, dir := range []string{"rules", "state", "history", "notice", "client/internal/headfile", "internal/incident/verifying", "internal/node/replica/holds"} {
 		files, _ := filepath.Glob(filepath.Join("../../..", dir, "*.go"))
 		for _, file := range files {
 			text, err := os.ReadFile(file)
@@ -26,6 +26,19 @@ func TestEachRewordingIsOfAMessageThatExists(t *testing.T) {
 		}
 		if reworded := Reword(pair[0]); strings.Contains(reworded, "--") || strings.Contains(reworded, "cadastre") {
 			t.Errorf("%q becomes %q", pair[0], reworded)
+		}
+	}
+}
+
+func TestGosOwnWordsDoNotReachAMember(t *testing.T) {
+	for message, want := range map[string]string{
+		`http://a: Get "http://a/v1": net/http: fetch() failed: TypeError: Failed to fetch`: "http://a: it could not be reached",
+		`no answer: context deadline exceeded`:                                              "no answer: the time ran out",
+		`"10.1": ParseAddr("10.\"1"): IPv4 address too short`:                               `"10.1": IPv4 address too short`,
+		`query "Fran\u00e7a \u0410\u202e"`:                                                  `query "França \u0410\u202e"`,
+	} {
+		if got := Reword(message); got != want {
+			t.Errorf("%s becomes %s", message, got)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/client/watch"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/dispute"
 	"meridian.example/cadastre/internal/registry/precheck"
@@ -31,6 +32,7 @@ const (
 // A Desk has the drafts of one page.
 type Desk struct {
 	client *client.Client
+	listed Listed
 
 	mu     sync.Mutex
 	drafts []*draft
@@ -48,7 +50,11 @@ type draft struct {
 	isClaim bool
 	dispute *dispute.Dispute
 	// disputed are the changes that dispute names, in its order.
-	disputed []*entry.Change
+	disputed []watch.Event
+	// isFromMirrors means that no replica answered for the dispute, and that none is waited for again.
+	isFromMirrors bool
+	// withdrawn is the sale that a withdrawal of this page's drafting names.
+	withdrawn *entry.Change
 	// request is what one change is noted under when it is sent.
 	request entry.Hash
 	// shown is what the last review said that the draft does.
@@ -65,8 +71,11 @@ func (of *draft) wasSent() bool {
 	return slices.ContainsFunc(of.changes, func(c *client.Change) bool { return c.InDoubt })
 }
 
+// Listed returns an entry that this tab has read from the mirrors' copies of the log, with its proof.
+type Listed func(index uint64) (watch.Event, bool)
+
 // New returns an empty desk.
-func New(c *client.Client) *Desk { return &Desk{client: c} }
+func New(c *client.Client, listed Listed) *Desk { return &Desk{client: c, listed: listed} }
 
 // Calls returns the desk's calls for the script.
 func (d *Desk) Calls() bridge.Table {
@@ -145,18 +154,42 @@ func on[Request interface{ draftName() string }, Reply any](d *Desk, method func
 	})
 }
 
+// find also knows, after a reload, a draft that was sent and is not settled.
 func (d *Desk) find(name string) (*draft, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if i := slices.IndexFunc(d.drafts, func(kept *draft) bool { return kept.name == name }); i >= 0 {
-		return d.drafts[i], nil
+	if found := d.held(name); found != nil {
+		return found, nil
 	}
-	return nil, errors.New("the page no longer has this draft: open its link or file again, or draft it anew")
+	noted, err := d.unsettled(context.Background(), bridge.Nothing{})
+	id, _, _ := strings.Cut(name, "-")
+	for _, unsettled := range noted.Drafts {
+		if found := d.held(unsettled.Draft); found != nil && strings.HasPrefix(unsettled.Draft, id+"-") {
+			return found, nil
+		}
+	}
+	return nil, cmp.Or(err, errors.New("the page no longer has this draft. Open its link or file again. If you signed it, see under Changes whether it is saved"))
 }
 
-// put names a draft, and keeps it. No name ever stands for other bytes, even after a reload.
+func (d *Desk) held(name string) *draft {
+	return d.first(func(kept string) bool { return kept == name })
+}
+
+// first returns the oldest draft whose name fits, or nil.
+func (d *Desk) first(fits func(name string) bool) *draft {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i := slices.IndexFunc(d.drafts, func(kept *draft) bool { return fits(kept.name) }); i >= 0 {
+		return d.drafts[i]
+	}
+	return nil
+}
+
+// put names a draft after its first change, and keeps it. No name ever stands for other bytes, even after a reload.
 func (d *Desk) put(added *draft) Drafted {
-	added.name = cmp.Or(added.name, rand.Text())
+	if added.name == "" {
+		if added.name = rand.Text(); len(added.changes) > 0 {
+			added.name = added.changes[0].ID().String() + "-" + added.name
+		}
+	}
 	for _, change := range added.changes {
 		added.size += len(change.Bytes())
 		for _, document := range change.Documents {

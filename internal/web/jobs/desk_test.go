@@ -15,6 +15,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/client/watch"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
@@ -28,7 +29,7 @@ import (
 )
 
 func TestTheScriptsTypesAreTheCalls(t *testing.T) {
-	bridgetest.CheckTypes(t, "../page", "JobCalls", New(nil).Calls())
+	bridgetest.CheckTypes(t, "../page", "JobCalls", New(nil, nil).Calls())
 }
 
 // A scene is a registry in which ALICE has 10.1.0.0/16 and BOB 10.2.0.0/16, behind a relay.
@@ -93,7 +94,7 @@ func (p *page) reload() {
 	c, err := client.New(p.Trust, client.Options{Dir: p.memory, Replicas: []string{p.url}, Notify: func(client.Notice) {}})
 	must(p.t, err)
 	p.t.Cleanup(c.Close)
-	p.client, p.calls = c, New(c).Calls()
+	p.client, p.calls = c, New(c, func(uint64) (none watch.Event, _ bool) { return none, false }).Calls()
 }
 
 func keyOf(name string) string { return trusttest.Key(name).Public().String() }
@@ -174,7 +175,7 @@ func (p *page) share(draft string) Shared {
 // open reads the link, or the file if there is none.
 func (p *page) open(shared Shared) string {
 	p.t.Helper()
-	return p.draft("openDraft", OpenRequest{shared.Link, shared.File.Data})
+	return p.draft("openDraft", OpenRequest{Link: shared.Link, File: shared.File.Data})
 }
 
 func (p *page) submit(draft, want string, given ...string) Outcome {

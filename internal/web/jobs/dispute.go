@@ -6,10 +6,15 @@ import (
 	"slices"
 	"strconv"
 
+	"meridian.example/cadastre/client/watch"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/dispute"
 	"meridian.example/cadastre/internal/registry/drafter"
+	"meridian.example/cadastre/internal/registry/headline"
+	"meridian.example/cadastre/internal/registry/signers"
+	"meridian.example/cadastre/internal/web/bridge"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
 )
 
 type DisputeRequest struct {
@@ -55,15 +60,48 @@ func (d *Desk) draftDispute(ctx context.Context, r DisputeRequest) (Drafted, err
 	if dr.Err != nil {
 		return Drafted{}, dr.Err
 	}
-	disputed, err := drafter.LookUpDispute(ctx, d.client, statement, r.Holder)
+	made := &draft{dispute: statement}
+	changes, err := drafter.LookUpDispute(ctx, d.client, statement, r.Holder)
+	if bridge.KindOf(err) == bridge.Unreachable && d.fillFromList(made, r.Holder) {
+		changes, err = nil, nil
+	}
 	if err != nil {
 		return Drafted{}, err
 	}
-	return d.put(&draft{dispute: statement, disputed: disputed}), nil
+	for _, c := range changes {
+		made.disputed = append(made.disputed, watch.Event{Says: c.Op.String(), Headline: headline.Of(c.Op), Parties: c.Parties(), Signers: signers.Of(c)})
+	}
+	for i, e := range statement.Mine {
+		covers := func(theft dispute.Theft) bool {
+			return theft.From <= e.Index && slices.Contains(made.disputed[len(statement.NotMine)+i].Signers, theft.Key)
+		}
+		if !slices.ContainsFunc(statement.Stolen, covers) {
+			return Drafted{}, fmt.Errorf("entry %d was not signed by a key that you marked as stolen, from its theft on, so nothing disowns it: leave it out", e.Index)
+		}
+	}
+	return d.put(made), nil
+}
+
+// fillFromList completes a dispute from the list of changes, if that has all its entries. The replicas may well be stopped when one is needed.
+func (d *Desk) fillFromList(made *draft, holder string) bool {
+	id, err := entry.ParseHash(state.HolderName(holder))
+	var disputed []watch.Event
+	for _, entries := range [][]dispute.Entry{made.dispute.NotMine, made.dispute.Mine} {
+		for i := range entries {
+			e, isListed := d.listed(entries[i].Index)
+			if !isListed || !slices.Contains(e.Parties, id) {
+				return false
+			}
+			entries[i].ID, disputed = e.ID, append(disputed, e)
+		}
+	}
+	made.dispute.Holder, made.disputed, made.isFromMirrors = id, disputed, true
+	return err == nil
 }
 
 func (d *Desk) reviewDispute(ctx context.Context, of *draft, signer *sig.PublicKey) (Review, error) {
 	statement, known := of.dispute, d.holders(ctx)
+	known.isOffline = of.isFromMirrors
 	name := known.name(statement.Holder)
 	effect := newEffect("A statement by " + name + " for the trustees. It changes nothing until they rule on it.")
 	for _, theft := range statement.Stolen {
@@ -74,7 +112,8 @@ func (d *Desk) reviewDispute(ctx context.Context, of *draft, signer *sig.PublicK
 		if i >= len(statement.NotMine) {
 			label = "Mine"
 		}
-		effect.add(label, fmt.Sprintf("Entry %d: %s\n%s", e.Index, known.headline(of.disputed[i]), known.says(of.disputed[i])))
+		logged := of.disputed[i]
+		effect.add(label, headline.WithNames(fmt.Sprintf("Entry %d: %s\n%s", e.Index, logged.Headline, logged.Says), logged.Parties, known.handle))
 	}
 	if statement.Note != "" {
 		effect.add("Note", statement.Note)
@@ -84,6 +123,9 @@ func (d *Desk) reviewDispute(ctx context.Context, of *draft, signer *sig.PublicK
 	actsFor := func(key sig.PublicKey) string {
 		if contact := known.get(statement.Holder).Contact(key); contact.Live {
 			return fmt.Sprintf("a contact of %s (%s)", name, contact.Roles.Within(contact.Range))
+		}
+		if of.isFromMirrors {
+			return "not looked up, since no replica answers, and counts only if it was a contact before the first of these entries"
 		}
 		return "no contact of " + name + " now, and counts only if it was one before the first of these entries"
 	}

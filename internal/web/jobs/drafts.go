@@ -14,10 +14,11 @@ import (
 	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/headline"
+	"meridian.example/cadastre/internal/registry/names"
 	"meridian.example/cadastre/internal/registry/precheck"
-	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/internal/web/bridge"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
@@ -72,6 +73,9 @@ func drafting[Request any, P interface {
 			return Drafted{}, err
 		}
 		made.changes = client.Bundle{change}
+		if op, ok := change.Op.(*entry.Withdraw); ok {
+			made.withdrawn = d.saleWith(op.Transfer)
+		}
 		return d.put(made), nil
 	})
 }
@@ -132,11 +136,26 @@ func enrolment(d *drafter.Drafter, r EnrolmentRequest) entry.Op {
 	if r.Handle == "" {
 		d.Fail(errors.New("a holder needs a handle"))
 	}
+	checkHandle(d, entry.HolderID{1}, r.Handle) // which is no holder's id
 	first := entry.Contact{Key: d.Signers[0], Roles: entry.AllRoles, Details: details(d, r.Details)}
 	return &entry.Enrol{
 		Fields:     d.Fields(fields.Self, append(r.Fields, drafter.Field{Name: entry.FieldHandle, Value: r.Handle}), r.Answers.published()),
 		Setup:      entry.Setup{Contacts: []entry.Contact{first}, TransferThreshold: 1, ManageThreshold: 1},
 		LastResort: !r.NoLastResort,
+	}
+}
+
+// checkHandle refuses at once what the leader would refuse after everyone has signed.
+func checkHandle(d *drafter.Drafter, id entry.HolderID, handle string) {
+	holdersOf := func(handle string) []entry.HolderID {
+		answer, err := d.Client.Lookup(d.Ctx, state.Query{Kind: state.QueryHolder, Handle: handle})
+		if d.Fail(err); err != nil {
+			return nil
+		}
+		return names.Answered(answer.Answer)
+	}
+	if d.Ready() {
+		d.Fail(rules.CheckHandle(holdersOf, id, handle))
 	}
 }
 
@@ -236,6 +255,9 @@ func holderFields(d *drafter.Drafter, r HolderFieldsRequest) entry.Op {
 	}
 	written, holder := d.Fields(fields.Self, r.Fields, r.Answers.published()), d.FindHolder(r.Holder)
 	r.checkShown(d, written, holder.Fields)
+	if handle, isNamed := written.Map()[entry.FieldHandle]; isNamed {
+		checkHandle(d, holder.ID, handle)
+	}
 	return &entry.SetFields{Fields: written, Holder: holder.ID}
 }
 
@@ -281,11 +303,21 @@ func record(d *drafter.Drafter, r RecordRequest) entry.Op {
 		for _, piece := range pieces {
 			r.checkShown(d, written, piece.Fields)
 		}
-	case action == entry.CodeCreateRecord && len(r.Fields) > 0 && len(pieces) == 1 && pieces[0].Range == at && len(inforce.Describing(pieces)) == 0:
-		// Routes are kept in a record that no screen lists as one, so to add that record is to edit it.
-		action, options.Replace = entry.CodeEditRecord, false
+	case action == entry.CodeCreateRecord && r.Holding && !options.Replace && len(pieces) == 1 && pieces[0].Range == at && onlyAdds(written, pieces[0].Fields):
+		// A holding's own record also keeps its routes and the registry's facts, which nobody who describes it means to end.
+		action = entry.CodeEditRecord
 	}
 	return d.Record(action, name.Range, written, options)
+}
+
+// onlyAdds reports whether some fields are written, and none over another value.
+func onlyAdds(written entry.Fields, present map[string]string) bool {
+	for name, value := range written.All() {
+		if was := present[name]; was != "" && was != value {
+			return false
+		}
+	}
+	return len(written) > 0
 }
 
 // piecesOf returns the pieces that a record has among some numbers.
@@ -328,7 +360,13 @@ func sale(d *drafter.Drafter, r SaleRequest) entry.Op {
 	}
 	numbers := d.Numbers(r.Range)
 	op := d.Transfer(d.HolderOf(numbers, ""), terms, numbers.String())
-	op.Range = numbers
+	if op.Range = numbers; d.Ready() {
+		pieces, err := d.Client.Records(d.Ctx, numbers)
+		d.Fail(err)
+		for _, piece := range pieces {
+			d.Fail(rules.CheckEdge(&op, piece.Name, piece.Extent()))
+		}
+	}
 	for _, content := range r.Evidence {
 		op.Evidence = append(op.Evidence, d.Attach(entry.NewDocument(content)))
 	}
@@ -338,6 +376,17 @@ func sale(d *drafter.Drafter, r SaleRequest) entry.Op {
 type WithdrawalRequest struct {
 	Asked
 	Draft string `json:"draft"`
+}
+
+// saleWith returns the change on the desk that has this ID, or nil.
+func (d *Desk) saleWith(id entry.ID) *entry.Change {
+	found := d.first(func(name string) bool { return strings.HasPrefix(name, id.String()+"-") })
+	if found == nil {
+		return nil
+	}
+	found.mu.Lock()
+	defer found.mu.Unlock()
+	return found.changes[0].Change
 }
 
 func (d *Desk) withdrawal(dr *drafter.Drafter, r WithdrawalRequest) entry.Op {

@@ -74,7 +74,9 @@ func TestContactsKeepTheCommandLinesGuards(t *testing.T) {
 	alice.finish(alice.draft("draftContact", add))
 	alice.refuses("draftRole", RoleRequest{alice.asked(), "ALICE", keyOf("second"), "manage", true}, "takes no grant")
 	second.finish(second.draft("draftRoute", RouteRequest{Asked: second.asked(), Prefix: "10.1.0.0/24", Origin: "AS64496"}))
-	misses(t, second.sign(second.draft("draftRoute", RouteRequest{Asked: second.asked(), Prefix: "10.1.1.0/24", Origin: "AS64496"})), `A contact of "ALICE" with the edit role`)
+	outside := second.draft("draftRoute", RouteRequest{Asked: second.asked(), Prefix: "10.1.1.0/24", Origin: "AS64496"})
+	misses(t, second.review(outside), `A contact of "ALICE" with the edit role`)
+	second.refuses("sign", second.signing(outside), "does not cover this change")
 
 	add.Roles, add.Range = []string{"edit", "manage"}, ""
 	add.Answers = alice.asks("draftContact", add, "is a contact already")

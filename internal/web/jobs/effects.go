@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/registry/drafter"
 	"meridian.example/cadastre/internal/registry/headline"
 	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/number"
 )
 
 // An Effect is what one change does.
@@ -50,7 +51,7 @@ func effectOf(known *holders, change *client.Change, r *client.Review) Effect {
 	switch op := change.Op.(type) {
 	case *entry.Transfer:
 		e.addTransfer(known, op, r)
-		e.warnIfOver(known, change)
+		e.warnIfWithdrawn(known, change)
 	case *entry.Enrol:
 		e.addFields(op.Fields, nil)
 	case *entry.SetFields:
@@ -93,9 +94,14 @@ func (e *Effect) addTransfer(known *holders, op *entry.Transfer, r *client.Revie
 	e.add("From", known.described(op.From))
 	e.add("To", known.described(op.To))
 	if a := r.Assignments; *a.Count > 0 && !a.Kept {
-		e.Losses = slices.Insert(e.Losses, 0, sentence(plain(a.String())))
+		e.Losses = slices.Insert(e.Losses, 0, sentence(plain(a.String())+": "+namesOfAssignments(known, op.Range)))
 	} else {
 		e.add("Records", plain(a.String()))
+	}
+	for _, contact := range known.get(op.From).Contacts {
+		if contact.Range.Valid() && contact.Range.Overlaps(op.Range) {
+			e.Losses = append(e.Losses, fmt.Sprintf("The seller's key %s, which may edit %s, will no longer work for the numbers that are sold.", contact.Key, contact.Range))
+		}
 	}
 	if r.Dated != "" {
 		e.add("Dated", r.Dated+", which becomes the date of these numbers")
@@ -110,9 +116,32 @@ func (e *Effect) addTransfer(known *holders, op *entry.Transfer, r *client.Revie
 	}
 }
 
-// warnIfOver says that a transfer was saved or withdrawn. It looks only among the parties' latest changes, and passes
+// namesOfAssignments lists the first of those in some numbers.
+func namesOfAssignments(known *holders, numbers number.Range) string {
+	const most = 20
+	pieces, err := known.client.Records(known.ctx, numbers)
+	known.err = cmp.Or(known.err, err)
+	var names []string
+	seen := map[entry.Name]bool{}
+	for _, piece := range pieces {
+		if piece.Name.Kind != entry.KindAssignment || seen[piece.Name] {
+			continue
+		}
+		if seen[piece.Name] = true; len(names) == most {
+			return strings.Join(names, ", ") + ", and more"
+		}
+		name := piece.Name.Range.String()
+		if netname := piece.Fields["netname"]; netname != "" {
+			name += fmt.Sprintf(" (%.40q)", netname)
+		}
+		names = append(names, name)
+	}
+	return strings.Join(names, ", ")
+}
+
+// warnIfWithdrawn says that a transfer was withdrawn. It looks only among the parties' latest changes, and passes
 // over a failure, since the leader makes no such transfer in any case.
-func (e *Effect) warnIfOver(known *holders, transfer *client.Change) {
+func (e *Effect) warnIfWithdrawn(known *holders, transfer *client.Change) {
 	const latest = 20
 	for _, id := range transfer.Parties() {
 		h, err := known.client.History(known.ctx, history.Subject{Holder: id}, history.Newest, latest)
@@ -123,9 +152,6 @@ func (e *Effect) warnIfOver(known *holders, transfer *client.Change) {
 			}
 			if op, ok := item.Change.Op.(*entry.Withdraw); ok && op.Holder == id && op.Transfer == transfer.ID() {
 				e.Warnings = append(e.Warnings, fmt.Sprintf("Entry %d withdraws this transfer, for %s.", item.Index, known.name(id)))
-			}
-			if saved := fmt.Sprintf("This transfer is in the log already, as entry %d.", item.Index); item.ID == transfer.ID() && !slices.Contains(e.Warnings, saved) {
-				e.Warnings = slices.Insert(e.Warnings, 0, saved)
 			}
 		}
 	}
@@ -197,6 +223,9 @@ func (e *Effect) addContact(known *holders, op entry.Op) {
 		e.add("Key", op.Key.String())
 	case *entry.AddContact:
 		e.add("Key", op.Contact.Key.String())
+		if op.Range.Valid() && !known.holdsAll(op.Holder, op.Range) {
+			e.Warnings = append(e.Warnings, fmt.Sprintf("%s does not hold all of %s. The key can edit only what it does hold.", known.name(op.Holder), op.Range))
+		}
 		if op.Holder == entry.Pool {
 			e.Warnings = append(e.Warnings, "This makes the key one of the registrar's.")
 		}

@@ -12,7 +12,7 @@ import (
 
 // The key was worked out with Python's hmac and OpenSSL. If this fails, every passkey has lost its key.
 func TestAPasskeyAlwaysGivesTheSameKey(t *testing.T) {
-	p := &page{scene: &scene{t: t}, calls: New(nil).Calls()}
+	p := &page{scene: &scene{t: t}, calls: New(nil, nil).Calls()}
 	output := make([]byte, 32)
 	for i := range output {
 		output[i] = byte(i)

@@ -11,8 +11,10 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/registry/custody"
 	"meridian.example/cadastre/internal/registry/headline"
+	"meridian.example/cadastre/internal/registry/precheck"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -33,6 +35,8 @@ type Review struct {
 	CanSign    bool       `json:"canSign"`
 	SignerNote string     `json:"signerNote"`
 	Unsettled  bool       `json:"unsettled"`
+	Logged     string     `json:"logged,omitempty"`
+	Link       string     `json:"link,omitempty"`
 }
 
 type SignedBy struct {
@@ -55,8 +59,19 @@ func (d *Desk) review(ctx context.Context, of *draft, request ReviewRequest) (Re
 		}
 	}
 	r, err := d.describe(ctx, of, signer)
-	if err == nil {
-		of.shown = r.Effects
+	if err != nil {
+		return r, err
+	}
+	of.shown = r.Effects
+	if len(of.changes) == 1 && of.isSigned() {
+		// A failure is passed over, since the leader logs no change twice.
+		if item, _ := precheck.FindLogged(ctx, d.client, of.changes[0]); item != nil {
+			r.CanSign, r.Logged = false, fmt.Sprintf("It is entry %d, and needs no more signatures.", item.Index)
+			// Its link may still call it sent, but only this browser's own note is left to settle.
+			if r.Unsettled, err = d.client.Pending().Has(of.changes[0].ID()); item.Standing == history.SetAside {
+				r.Logged = fmt.Sprintf("It is entry %d, but a recovery has undone it.", item.Index)
+			}
+		}
 	}
 	return r, err
 }
@@ -104,7 +119,7 @@ func (d *Desk) sign(ctx context.Context, of *draft, request SignRequest) (Review
 
 // copied returns a draft that can be signed while this one stays as it is.
 func (of *draft) copied() *draft {
-	other := &draft{isClaim: of.isClaim, disputed: of.disputed}
+	other := &draft{isClaim: of.isClaim, disputed: of.disputed, isFromMirrors: of.isFromMirrors, withdrawn: of.withdrawn}
 	if of.dispute != nil {
 		other.dispute = new(*of.dispute)
 		other.dispute.Signatures = slices.Clone(of.dispute.Signatures)
@@ -140,13 +155,18 @@ func (of *draft) sign(key *sig.PrivateKey) error {
 func (of *draft) claimant() sig.PublicKey { return of.changes[0].Op.(*entry.AddContact).Contact.Key }
 
 func (d *Desk) describe(ctx context.Context, of *draft, signer *sig.PublicKey) (r Review, err error) {
-	if _, err := d.client.Recent(ctx); err != nil {
-		return r, err
+	if !of.isFromMirrors {
+		if _, err := d.client.Recent(ctx); err != nil {
+			return r, err
+		}
 	}
 	if of.dispute != nil {
 		r, err = d.reviewDispute(ctx, of, signer)
 	} else {
 		r, err = d.reviewChanges(ctx, of, signer)
+	}
+	if of.isSigned() {
+		r.Link = of.link()
 	}
 	if signer != nil && d.isTrustee(*signer) {
 		r.CanSign, r.SignerNote = false, sentence(errTrustee.Error())
@@ -167,10 +187,16 @@ func (d *Desk) reviewChanges(ctx context.Context, of *draft, signer *sig.PublicK
 	r := Review{Signed: []SignedBy{}, Missing: []string{}}
 	r.Kind, r.Title = titleOf(known, of)
 	for i, change := range of.changes {
+		if sent[change.ID()] { // It is past signing, and to draft it again, as a caution may advise, could make it twice.
+			reviews[i].Cautions = nil
+		}
 		r.Effects = append(r.Effects, effectOf(known, change, reviews[i]))
 		if i == 0 || !of.isClaim { // the rest of a claim is signed by a key that only its first change makes a contact
 			r.addSigners(of, reviews[i], known.get(entry.Pool))
 		}
+	}
+	if of.withdrawn != nil {
+		r.Effects[0].add("The sale", known.headline(of.withdrawn))
 	}
 	if of.isClaim && !slices.ContainsFunc(r.Signed, func(s SignedBy) bool { return s.Key == of.claimant().String() }) {
 		r.Missing = slices.Insert(r.Missing, 0, "The key that claims it")
@@ -219,7 +245,10 @@ func (d *Desk) mayBeSigned(ctx context.Context, known *holders, of *draft, key s
 	if d.client.Chain().Current().Context != of.changes[0].Context {
 		return "", errVoided
 	}
-	var acts []string
+	if d.client.Fence() != nil {
+		return "", errors.New("the trustees have stopped writes, and a recovery would void this draft: sign it once they have ended that")
+	}
+	var acts, idle []string
 	if known.get(entry.Pool).Contact(key).Live {
 		acts = append(acts, "for the registrar")
 	}
@@ -232,9 +261,19 @@ func (d *Desk) mayBeSigned(ctx context.Context, known *holders, of *draft, key s
 		}
 		for _, id := range change.Op.Parties() {
 			if contact := known.get(id).Contact(key); contact.Live && id != entry.Pool {
-				acts = append(acts, fmt.Sprintf("for %s (%s)", known.name(id), headline.Roles(contact.Roles.Within(contact.Range))))
+				as := fmt.Sprintf("for %s (%s)", known.name(id), headline.Roles(contact.Roles.Within(contact.Range)))
+				// An earlier change of a bundle may give the key more, and a new manager signs to show that its key works.
+				role, _ := change.Op.(*entry.SetRole)
+				if len(of.changes) > 1 || role != nil && role.Grant && role.Key == key && role.Role == entry.RoleManage || client.CountsFor(known.get(id), change.Op, key) {
+					acts = append(acts, as)
+				} else {
+					idle = append(idle, as)
+				}
 			}
 		}
+	}
+	if len(acts) == 0 && len(idle) > 0 {
+		return "", fmt.Errorf("this key signs %s, which does not cover this change, so its signature would count for nothing", strings.Join(idle, ", and "))
 	}
 	if len(acts) == 0 {
 		return "", errors.New("this key is neither the registrar's nor a contact of any party, so its signature would count for nothing")

@@ -48,15 +48,26 @@ func (d *Desk) share(ctx context.Context, of *draft, _ DraftRequest) (s Shared, 
 	if s.File, err = d.fileOf(ctx, of); err != nil {
 		return s, err
 	}
-	switch link := linkOf(of.changes); {
+	switch link := of.link(); {
 	case len(of.changes.Documents()) > 0:
 		s.Advice = "It has private documents, and a link would leave them in browsers' histories. So send the file, as you would send them."
-	case len(link) > maxLink:
+	case link == "":
 		s.Advice = "It is too long for a link, so send the file to whoever signs next."
 	default:
 		s.Link, s.Advice = link, "Send the link or the file to whoever signs next. Whoever has it can submit it once all have signed."
 	}
 	return s, nil
+}
+
+// link is empty for a draft that can travel only as a file.
+func (of *draft) link() string {
+	if of.dispute != nil || len(of.changes.Documents()) > 0 {
+		return ""
+	}
+	if link := linkOf(of.changes); len(link) <= maxLink {
+		return link
+	}
+	return ""
 }
 
 // fileOf returns the command line's file, with the proofs and notes that a signer who is offline needs, and a link lacks.
@@ -159,9 +170,14 @@ var errTooMuch = fmt.Errorf("the page opens one change, or a bundle of up to %d 
 type OpenRequest struct {
 	Link string `json:"link,omitempty"`
 	File []byte `json:"file,omitempty"`
+	// Draft is what Link was made from, and is taken if the desk still has it.
+	Draft string `json:"draft,omitempty"`
 }
 
 func (d *Desk) openDraft(ctx context.Context, r OpenRequest) (_ Drafted, err error) {
+	if d.held(r.Draft) != nil {
+		return Drafted{Draft: r.Draft}, nil
+	}
 	opened := new(draft)
 	if r.Link != "" {
 		opened.changes, err = parseLink(r.Link)

@@ -49,7 +49,9 @@ func TestAnUnknownOutcomeOutlastsAReloadAndIsMadeOnce(t *testing.T) {
 	draft := alice.draft("draftRecord", create)
 	alice.sign(draft)
 	alice.lose(draft, true)
-	alice.refuses("review", ReviewRequest{DraftRequest: DraftRequest{draft}}, "no longer has this draft")
+	if !alice.review(draft).Unsettled {
+		t.Error("after a reload, the draft's address does not lead to its settling")
+	}
 	shows(t, alice.unsettled(1), "10.1.0.0/28", alice.unsettled(1)[0].Draft)
 
 	// The same form gives the same change, which must not undo what came after it.
@@ -121,5 +123,5 @@ func TestASaleThatIsSavedSaysSoInItsReview(t *testing.T) {
 		p.sign(draft)
 	}
 	p.submit(draft, "saved")
-	shows(t, p.review(draft).Effects[0].Warnings, "in the log already")
+	shows(t, p.review(draft).Logged, "needs no more signatures")
 }

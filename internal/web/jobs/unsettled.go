@@ -42,7 +42,7 @@ func (d *Desk) unsettled(context.Context, bridge.Nothing) (UnsettledList, error)
 // putNoted is put for a draft from the client's memory. The page lists those again and again, so each keeps its name.
 func (d *Desk) putNoted(noted *draft) (name string) {
 	noted.name = fmt.Sprintf("%s-%d", noted.changes[0].ID(), len(noted.changes))
-	if _, absent := d.find(noted.name); absent != nil {
+	if d.held(noted.name) == nil {
 		d.put(noted)
 	}
 	return noted.name

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/headline"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
 
@@ -20,6 +21,8 @@ type holders struct {
 	client *client.Client
 	known  map[entry.HolderID]*state.Holder
 	err    error
+	// isOffline has it ask nothing, and so give ids for names.
+	isOffline bool
 }
 
 func (d *Desk) holders(ctx context.Context) *holders {
@@ -28,13 +31,21 @@ func (d *Desk) holders(ctx context.Context) *holders {
 
 // get returns an empty holder if there is none, or after a failure.
 func (h *holders) get(id entry.HolderID) *state.Holder {
-	if h.known[id] == nil && h.err == nil {
+	if h.known[id] == nil && h.err == nil && !h.isOffline {
 		answer, err := h.client.LookupAll(h.ctx, state.Query{Kind: state.QueryHolder, Holder: id})
 		if h.err = err; err == nil {
 			h.known[id] = answer.Holder
 		}
 	}
 	return cmp.Or(h.known[id], &state.Holder{ID: id})
+}
+
+func (h *holders) holdsAll(id entry.HolderID, numbers number.Range) bool {
+	holder, err := h.client.HolderOf(h.ctx, numbers)
+	if err != nil && isFailure(err) {
+		h.err = cmp.Or(h.err, err)
+	}
+	return err == nil && holder == id
 }
 
 func (h *holders) name(id entry.HolderID) string { return headline.Name(id, h.handle(id)) }

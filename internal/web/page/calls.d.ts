@@ -5,6 +5,7 @@ export type Calls = ReadingCalls & JobCalls;
 
 /**
  * input:       what was typed or dropped is wrong.
+ * false:       a file claims to be a proof, and is none.
  * refused:     the registry will not take the change, and nothing was saved.
  * alarm:       the registry has forked. `warnings` has the evidence.
  * fenced:      the trustees have stopped writes.
@@ -13,7 +14,7 @@ export type Calls = ReadingCalls & JobCalls;
  * cancelled:   the caller's signal ended the call.
  * failed:      anything else, such as a browser without storage.
  */
-export type ErrorKind = "input" | "refused" | "alarm" | "fenced" | "unknown" | "unreachable" | "cancelled" | "failed";
+export type ErrorKind = "input" | "false" | "refused" | "alarm" | "fenced" | "unknown" | "unreachable" | "cancelled" | "failed";
 
 export interface Progress {
   says: string;

@@ -189,11 +189,13 @@ export interface DisputeRequest extends Asked {
   note?: string;
 }
 
-/** One of the two. */
+/** A link or a file. */
 export interface OpenRequest {
   /** What follows "draft=" in a link, or the whole link. */
   link?: string;
   file?: string;
+  /** The draft that the link was made from, which is taken if the page still has it. */
+  draft?: string;
 }
 
 export interface Choice {
@@ -266,6 +268,10 @@ export interface Review {
   signerNote: string;
   /** This draft was sent before, and its outcome is unknown: submit settles it. */
   unsettled: boolean;
+  /** Says as which entry it is in the log, if it is. */
+  logged?: string;
+  /** As in Shared, once it is signed. */
+  link?: string;
 }
 
 export interface SignRequest {

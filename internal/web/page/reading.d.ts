@@ -15,7 +15,7 @@ export interface ReadingCalls {
   status: { request: Nothing; reply: Status };
   lookup: { request: LookupRequest; reply: Lookup };
   history: { request: HistoryRequest; reply: History };
-  /** Checks a file offline. A file that is false or unreadable rejects with kind "input". */
+  /** Checks a file, and asks whether it still stands. One that is no proof rejects with kind "false", or "input" if it claims to be none. */
   verify: { request: VerifyRequest; reply: Verified };
   /** What `changes` would read. Show it, and ask first if `costly`. */
   changesCost: { request: ChangesRequest; reply: ChangesCost };
@@ -48,7 +48,7 @@ export interface About {
 
 export interface Warning {
   /** An alarm is a proven fork, or a follower's word. A hold is a replica's word. */
-  kind: "alarm" | "fence" | "recovery" | "hold" | "clock" | "span";
+  kind: "alarm" | "fence" | "recovery" | "hold" | "clock" | "span" | "reading" | "unused";
   title: string;
   text: string;
   evidence?: Attachment;
@@ -273,6 +273,8 @@ export interface Verified {
   entries?: Entry[];
   proven?: string[];
   notProven?: string[];
+  /** For each certificate that could not be used. */
+  warnings?: Warning[];
 }
 
 export interface ChangesRequest {

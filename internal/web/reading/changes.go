@@ -18,8 +18,12 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/fetch"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 	"meridian.example/cadastre/internal/web/bridge"
 	"meridian.example/cadastre/state"
 )
@@ -30,7 +34,11 @@ const (
 	// costlyBytes is how much may be read without asking: about ten seconds at 15 Mbit/s.
 	costlyBytes = 20 << 20
 	// mostPlain is how many everyday entries are listed. No other is ever left out.
-	mostPlain = 1000
+	mostPlain = 10_000
+	// mostDated is how many entries of each kind, flagged and everyday, the witnesses are asked to date.
+	mostDated = 256
+	// replicaWait is for what only adds names to a list, and mirrorWait for the first word of any mirror.
+	replicaWait, mirrorWait = 5 * time.Second, 15 * time.Second
 )
 
 // watches lists what has changed for holders, and remembers up to where each has confirmed.
@@ -42,6 +50,10 @@ type watches struct {
 	offered sync.Map
 	// baseFailed is the size of a base that was planned on, and could not be used.
 	baseFailed atomic.Uint64
+	// wasSilent tells a list that no replica answered for its cost, a moment ago.
+	wasSilent atomic.Bool
+	// latest has the events of the last list.
+	latest atomic.Pointer[[]watch.Event]
 }
 
 // A confirmation says that a holder has seen all before a position.
@@ -61,6 +73,8 @@ type plan struct {
 	// holder has only an id if it is gone, or no replica answered.
 	holder *state.Holder
 	isGone bool
+	// isSilent means that no replica answered, so that none is waited for again.
+	isSilent bool
 	// since is zero if all is listed.
 	since     watch.Position
 	confirmed time.Time
@@ -74,8 +88,9 @@ func (p plan) bytes() uint64 {
 	return p.entriesToRead()*bytesPerEntry + min(p.base*bytesPerEntry, baseBytes)
 }
 
-func (w *watches) plan(ctx context.Context, request ChangesRequest) (p plan, err error) {
-	if p.holder, p.isGone, err = w.find(ctx, strings.TrimSpace(request.Holder)); err != nil {
+func (w *watches) plan(ctx context.Context, request ChangesRequest, isSilent bool) (p plan, _ error) {
+	p.isSilent = isSilent
+	if err := w.find(ctx, strings.TrimSpace(request.Holder), &p); err != nil {
 		return p, blameInput(err)
 	}
 	last, err := durable.Load(w.path(p.holder.ID), func(file []byte) (*confirmation, error) {
@@ -93,6 +108,9 @@ func (w *watches) plan(ctx context.Context, request ChangesRequest) (p plan, err
 	if w.gaveUpSince(p.since) {
 		p.since, p.confirmed = watch.Position{}, time.Time{}
 	}
+	if err := w.awaitMirror(ctx); err != nil {
+		return p, err
+	}
 	if p.since.Next > 0 && p.bytes() <= baseBytes || p.holder.ID == entry.Pool {
 		return p, nil
 	}
@@ -102,21 +120,50 @@ func (w *watches) plan(ctx context.Context, request ChangesRequest) (p plan, err
 	return p, ctx.Err()
 }
 
+// awaitMirror fails unless some mirror answers. A watch would try each of its steps several times first, which takes minutes.
+func (w *watches) awaitMirror(ctx context.Context) error {
+	asking, cancel := context.WithTimeout(ctx, mirrorWait)
+	defer cancel()
+	var urls []string
+	for _, mirror := range w.client.Chain().Current().Config.Mirrors.Members {
+		urls = append(urls, mirror.URL)
+	}
+	link := direct.New(direct.Options{})
+	defer link.CloseIdleConnections()
+	for answer := range fetch.AtOnce(asking, urls, func(ctx context.Context, url string) ([]byte, error) {
+		return tiles.NewClient(ctx, url+"/log", link).Checkpoint()
+	}) {
+		if answer.Err == nil {
+			return nil
+		}
+	}
+	return cmp.Or(ctx.Err(), bridge.Mark(bridge.Unreachable, errors.New("no mirror answers, and only their copies of the log show that no change is hidden: try again later")))
+}
+
 // find makes do with an id. The list is the mirrors', and matters most when the replicas are stopped, or a recovery has removed the holder.
-func (w *watches) find(ctx context.Context, name string) (_ *state.Holder, isGone bool, _ error) {
+func (w *watches) find(ctx context.Context, name string, p *plan) (err error) {
 	id, notAnID := entry.ParseHash(state.HolderName(name))
 	if notAnID != nil {
-		holder, err := w.client.Holder(ctx, name)
-		return holder, false, err
+		p.isSilent = false
+		p.holder, err = w.client.Holder(ctx, name)
+		return err
+	}
+	if p.holder = (&state.Holder{ID: id}); p.isSilent {
+		return nil
+	}
+	if w.client.Head() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, replicaWait)
+		defer cancel()
 	}
 	answer, err := w.client.Lookup(ctx, state.Query{Kind: state.QueryHolder, Holder: id})
 	switch {
 	case err == nil:
-		return cmp.Or(answer.Holder, &state.Holder{ID: id}), answer.Holder == nil, nil
+		p.holder, p.isGone = cmp.Or(answer.Holder, p.holder), answer.Holder == nil
 	case bridge.KindOf(err) == bridge.Unreachable && w.client.Head() != nil:
-		return &state.Holder{ID: id}, false, nil
+		p.isSilent, err = true, nil
 	}
-	return nil, false, err
+	return err
 }
 
 // gaveUpSince reports whether a recovery has given up entries on which a position may rest. It could then
@@ -137,8 +184,8 @@ type ChangesCost struct {
 }
 
 func (w *watches) cost(ctx context.Context, request ChangesRequest) (ChangesCost, error) {
-	p, err := w.plan(ctx, request)
-	if err != nil {
+	p, err := w.plan(ctx, request, false)
+	if w.wasSilent.Store(p.isSilent); err != nil {
 		return ChangesCost{}, err
 	}
 	return p.cost(), nil
@@ -176,7 +223,7 @@ type Changes struct {
 }
 
 func (w *watches) changes(ctx context.Context, request ChangesRequest) (Changes, error) {
-	p, err := w.plan(ctx, request)
+	p, err := w.plan(ctx, request, w.wasSilent.Swap(false))
 	if err != nil {
 		return Changes{}, err
 	}
@@ -188,12 +235,20 @@ func (w *watches) changes(ctx context.Context, request ChangesRequest) (Changes,
 	for _, e := range found.events {
 		holders = append(holders, e.Parties...)
 	}
-	called, err := nameAll(ctx, w.client, holders)
+	naming := ctx
+	if p.isSilent {
+		var cancel context.CancelFunc
+		naming, cancel = context.WithTimeout(ctx, replicaWait)
+		defer cancel()
+	}
+	called, err := nameAll(naming, w.client, holders)
 	if kind := bridge.KindOf(err); err != nil && kind != bridge.Unreachable { // as in find
 		return Changes{}, err
 	}
 	shown := found.show(p, called)
 	shown.Epoch = found.reached.Epoch
+	w.latest.Store(&found.events)
+	w.date(ctx, shown.Entries)
 	if err != nil {
 		shown.Warnings = append(shown.Warnings, Warning{Kind: "hold", Title: "No replica answered", Text: "This list is from the mirrors' copies of the log, so it has ids in place of names."})
 	}
@@ -202,6 +257,23 @@ func (w *watches) changes(ctx context.Context, request ChangesRequest) (Changes,
 		w.offered.Store(shown.Confirm, confirmation{p.holder.ID, found.reached.String(), time.Now().UTC()})
 	}
 	return shown, nil
+}
+
+// date says when the newest entries were logged, as far as the witnesses tell.
+func (w *watches) date(ctx context.Context, entries []Entry) {
+	var indexes []uint64
+	var dated []*Entry
+	counts := map[bool]int{}
+	for i, e := range entries {
+		if counts[e.Level == plain]++; counts[e.Level == plain] <= mostDated {
+			indexes, dated = append(indexes, e.Index), append(dated, &entries[i])
+		}
+	}
+	dates := snapshots.NewReader()
+	defer dates.Close()
+	for i, period := range dates.Periods(ctx, w.client.Chain(), indexes) {
+		dated[i].When = explain.During(period)
+	}
 }
 
 // errNoBase stops a watch that is about to read far more than the person agreed to.
@@ -220,7 +292,7 @@ func (w *watches) read(caller context.Context, p plan) (*findings, error) {
 	case p.since.Next > 0:
 		from = p.since
 	}
-	options := watch.Options{Once: true, WholeLog: p.base == 0, Rests: found.restOn, Trouble: found.doubt}
+	options := watch.Options{Once: true, WholeLog: p.base == 0, ReplicasAreSilent: p.isSilent, Rests: found.restOn, Trouble: found.doubt}
 	options.Progress = func(next, size uint64) {
 		if p.base > 0 && found.basis() == nil && size*bytesPerEntry > costlyBytes {
 			w.baseFailed.Store(p.base)

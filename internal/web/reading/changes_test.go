@@ -211,3 +211,18 @@ func TestTheListNeedsNoReplicaAndNoHolderThatStillExists(t *testing.T) {
 		t.Errorf("%+v", c)
 	}
 }
+
+func TestAnEntryThatARecoveryRevisesIsListedAndCountedOnce(t *testing.T) {
+	const count = 3 * mostPlain
+	f := new(findings)
+	for i := range uint64(count) {
+		_ = f.take(watch.Event{Index: i})
+	}
+	// The first was left out by now, and the recovery has the index of the change that follows it.
+	for _, e := range []watch.Event{{Index: count, Recovery: true}, {Index: 0, Revised: true}, {Index: count - 1, Revised: true}, {Index: count}} {
+		_ = f.take(e)
+	}
+	if c := f.show(plan{holder: new(state.Holder)}, names{}); len(c.Entries)+c.Omitted != count+2 || len(c.Entries) != mostPlain+3 {
+		t.Errorf("%d entries, and %d left out", len(c.Entries), c.Omitted)
+	}
+}

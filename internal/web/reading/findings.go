@@ -18,10 +18,11 @@ type findings struct {
 	// skipBelow is the first entry that the holder has not confirmed, if the watch starts before it.
 	skipBelow uint64
 
-	mu      sync.Mutex
-	events  []watch.Event
-	plain   int
-	omitted int
+	mu     sync.Mutex
+	events []watch.Event
+	plain  int
+	// omitted has the indexes of the events that trim has dropped.
+	omitted map[uint64]bool
 	base    *watch.Basis
 	doubts  []string
 
@@ -48,12 +49,29 @@ func (f *findings) take(e watch.Event) error {
 
 func isPlain(e watch.Event) bool { return levelOf(e) == plain }
 
-// trim drops the oldest plain events beyond mostPlain.
+// trim keeps of each entry only the last word, which may be a recovery's, and drops the oldest plain events beyond mostPlain.
 func (f *findings) trim() {
-	f.events = slices.DeleteFunc(f.events, func(e watch.Event) bool {
+	if f.omitted == nil {
+		f.omitted = map[uint64]bool{}
+	}
+	told := map[uint64]bool{}
+	var kept []watch.Event
+	for _, e := range slices.Backward(f.events) {
+		switch {
+		case e.Recovery:
+			kept = append(kept, e)
+		case !told[e.Index]:
+			kept, told[e.Index] = append(kept, e), true
+			delete(f.omitted, e.Index)
+		case isPlain(e):
+			f.plain--
+		}
+	}
+	slices.Reverse(kept)
+	f.events = slices.DeleteFunc(kept, func(e watch.Event) bool {
 		drops := f.plain > mostPlain && isPlain(e)
 		if drops {
-			f.plain, f.omitted = f.plain-1, f.omitted+1
+			f.plain, f.omitted[e.Index] = f.plain-1, true
 		}
 		return drops
 	})
@@ -88,7 +106,7 @@ func (f *findings) show(p plan, called names) Changes {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.trim()
-	c := Changes{Holder: partyOf(p.holder), Entries: []Entry{}, Omitted: f.omitted, Warnings: []Warning{}}
+	c := Changes{Holder: partyOf(p.holder), Entries: []Entry{}, Omitted: len(f.omitted), Warnings: []Warning{}}
 	if p.isGone {
 		c.Warnings = append(c.Warnings, Warning{Kind: "hold", Title: "This holder no longer exists", Text: "The registry has no holder with its id. A recovery may have undone its enrolment."})
 	}
@@ -118,15 +136,15 @@ func (f *findings) show(p plan, called names) Changes {
 	if f.reached.Next > firstRead {
 		c.Proven = append(c.Proven, fmt.Sprintf("The page read every entry from %s to %s, so none of those can have been hidden.", explain.Commas(firstRead), explain.Commas(f.reached.Next-1)))
 	}
-	if f.omitted > 0 {
-		gaps = append(gaps, fmt.Sprintf("To keep the list short, it leaves out %s that this holder's keys signed. `cadastre watch` lists every one.", explain.Plural(f.omitted, "older everyday change")))
+	if c.Omitted > 0 {
+		gaps = append(gaps, fmt.Sprintf("To keep the list short, it leaves out %s that this holder's keys signed. `cadastre watch` lists every one.", explain.Plural(c.Omitted, "older everyday change")))
 	}
 	if f.unfinished != nil {
 		gaps = slices.Insert(gaps, 0, sentence("the list does not reach the present: "+f.unfinished.Error()))
 	}
 	c.Complete = len(gaps) == 0
 	c.NotProven = slices.Concat(gaps, c.NotProven, []string{"That you meant each change. A stolen key signs as well as its owner does.", namesAreOfToday})
-	c.Summary = summarize(len(c.Entries)+f.omitted, flagged, p.since.Next > 0, c.Complete)
+	c.Summary = summarize(len(c.Entries)+c.Omitted, flagged, p.since.Next > 0, c.Complete)
 	return c
 }
 
@@ -163,6 +181,14 @@ func entryOfEvent(e watch.Event, called names) Entry {
 	shown := Entry{Index: e.Index, ID: e.ID, Op: e.Op, Headline: called.in(e.Headline, e.Parties), Says: called.in(e.Says, e.Parties), Signers: called.signers(e.Signers, e.Parties), Level: levelOf(e)}
 	if e.Recovery {
 		shown.Op = "recovery"
+	}
+	for i, signer := range shown.Signers {
+		// The registry's list of contacts is an intruder's to write. The watch has its own.
+		if key := e.Signers[i]; e.Reason == "unknown-key" && called.officers[key] == "" && called.holder(e.Holder).Contact(key).Live {
+			shown.Signers[i].Name = "a key that is listed as this holder's, but that it had not added"
+		} else if signer.Name == "" && called.holders[entry.Pool] != nil {
+			shown.Signers[i].Name = "a key that is now no contact of any party"
+		}
 	}
 	if e.Relist {
 		shown.Notes = append(shown.Notes, "From here on, the page may be wrong about which keys are yours, so judge each later change by its signers.")

@@ -6,8 +6,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/client/watch"
 	"meridian.example/cadastre/internal/web/bridge"
 	"meridian.example/cadastre/trust"
 )
@@ -42,6 +44,16 @@ func Open(chain *trust.Chain, dir string, site Site) (*Reader, error) {
 
 // Client returns the client, for the calls that write.
 func (r *Reader) Client() *client.Client { return r.client }
+
+// Listed returns an entry of the latest list of changes.
+func (r *Reader) Listed(index uint64) (found watch.Event, ok bool) {
+	if events := r.watches.latest.Load(); events != nil {
+		if i := slices.IndexFunc(*events, func(e watch.Event) bool { return e.Index == index && !e.Recovery }); i >= 0 {
+			return (*events)[i], true
+		}
+	}
+	return found, false
+}
 
 // Calls returns this package's part of the page's table.
 func (r *Reader) Calls() bridge.Table {

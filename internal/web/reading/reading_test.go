@@ -144,7 +144,11 @@ func TestASavedAnswerVerifiesAndNoOtherFileDoes(t *testing.T) {
 		"is empty":                  nil, "not UTF-8": {0xff}, "not a receipt": []byte("{}"), "": bytes.Replace(saved.Data, []byte("registry.example"), []byte("registry.exampla"), 1),
 	} {
 		_, err := reader.verify(t.Context(), VerifyRequest{File: bridge.Attachment{Name: "file", Data: file}})
-		if err == nil || bridge.KindOf(err) != bridge.Input || !strings.Contains(err.Error(), want) {
+		kind := bridge.Input
+		if want == "" {
+			kind = bridge.False
+		}
+		if err == nil || bridge.KindOf(err) != kind || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got: %v", want, err)
 		}
 	}

@@ -18,6 +18,8 @@ import (
 	"meridian.example/cadastre/internal/web/bridge"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 )
 
 // A verification lays out the report on one genuine file, and says whether what it shows still stands.
@@ -48,14 +50,45 @@ func (v *verification) show(report verifying.Report) Verified {
 		v.showReceipt(p.Receipt, p.Fate)
 	case p.Notice != nil:
 		v.showNotice(p.Notice)
+		v.doubtIfRecoveredSince(p.Notice.Epoch, "ask for that one's notice")
 	case p.History != nil:
 		v.Says, v.Entries = fmt.Sprintf("It is a history of %s.", p.History.Subject), v.entries(p.History.Items...)
 		v.Proven = []string{fmt.Sprintf("Each entry shown was in the log at checkpoint %s.", p.History.Checkpoint)}
 		v.NotProven = append(v.NotProven, p.History.NotProven...)
 		v.doubtIfRecoveredSince(p.History.Checkpoint.Epoch, "open the history again")
-	default:
-		v.Says, v.Proven, v.NotProven = "It is the trustees' account of a recovery.", p.Proven, p.NotProven
 	}
+	return v.titled()
+}
+
+func (v *verification) showCertificate(report verifying.Report, record *trust.Record) Verified {
+	v.Kind, v.Outcome, v.Says = report.Kind, valid, "It is the trustees' account of a recovery."
+	v.Proven, v.NotProven = report.Parts.Proven, report.Parts.NotProven
+	if len(record.Vouches) > 0 {
+		v.NotProven = append(v.NotProven, "Its lines that begin with #vouches. They are notes for the trustees, which the certificate does not sign, and on which nothing above rests.")
+	}
+	v.doubtIfRecoveredSince(record.Epoch, "that one's certificate supersedes this one")
+	return v.titled()
+}
+
+func (v *verification) showFence(order *trust.Fence) (Verified, error) {
+	chain := v.known.Chain
+	now := chain.Current().Number
+	if order.Epoch == 0 || order.Epoch > now {
+		return Verified{}, fmt.Errorf("it is a fence of epoch %d, and no replica has shown an epoch after %d", order.Epoch, now)
+	}
+	if err := chain.Epoch(order.Epoch).CheckFence(order); err != nil {
+		return Verified{}, err
+	}
+	v.Kind, v.Outcome = "fence", valid
+	v.Says = fmt.Sprintf("It is the trustees' order to stop the writes of epoch %d, giving the reason %.200q.", order.Epoch, order.Reason)
+	if now > order.Epoch {
+		v.Says += fmt.Sprintf(" That is over: the registry is now in epoch %d.", now)
+	}
+	v.Proven, v.NotProven = []string{"A quorum of that epoch's trustees signed it."}, []string{"That it was sent to the witnesses."}
+	return v.titled(), nil
+}
+
+func (v *verification) titled() Verified {
 	v.Title = fmt.Sprintf("This %s is genuine", v.Kind) + map[string]string{undone: ", but a recovery undid what it shows", undecided: ", but what it shows may not stand"}[v.Outcome]
 	v.NotProven = bridge.RewordEach(v.NotProven)
 	return v.Verified
@@ -87,6 +120,9 @@ func (v *verification) showReceipt(p *receipt.Proven, fate certified.Fate) {
 		v.Kind, v.Says, v.Text = "answer", fmt.Sprintf("It is what the registry answered about %s.", p.Query), text.String()
 		v.Proven = []string{"This was the whole answer at " + at + "."}
 		v.NotProven = append(v.NotProven, "That it is still the answer, or that every change behind it was authorized.")
+		if p.Answer.Query.Kind == state.QueryHolder && p.Answer.Holder != nil {
+			v.NotProven = append(v.NotProven, "Which numbers it holds. Those are another answer, which this file leaves out.")
+		}
 		v.doubtIfRecoveredSince(p.Checkpoint.Epoch, "look it up again")
 		return
 	}

@@ -51,7 +51,7 @@ func open(site js.Value) (bridge.Table, error) {
 		return nil, err
 	}
 	calls := reader.Calls()
-	maps.Copy(calls, jobs.New(reader.Client()).Calls())
+	maps.Copy(calls, jobs.New(reader.Client(), reader.Listed).Calls())
 	return calls, nil
 }
 

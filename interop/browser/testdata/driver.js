@@ -3,6 +3,8 @@
 globalThis.driver = (() => {
   let drawn = location.hash;
   addEventListener("hashchange", () => (drawn = location.hash));
+  const replaceState = history.replaceState.bind(history);
+  history.replaceState = (state, unused, url) => (replaceState(state, unused, url), url && (drawn = location.hash));
   addEventListener("securitypolicyviolation", (event) => console.error(`${event.violatedDirective} blocked ${event.blockedURI}`));
 
   const tidy = (text) => text.replace(/\s+/g, " ").trim();

@@ -24,11 +24,16 @@ func Of(piece state.Record, holder entry.HolderID, holdsAll func(number.Range) b
 	return WithEnded(piece, holder, holdsAll).WithoutEnded()
 }
 
+// MayCount reports whether a record's routing fields can be in force. Those of a split record also need one holder for all of it.
+func MayCount(piece state.Record, holder entry.HolderID) bool {
+	// The pool's key is the registrar's, which is online, and free numbers have no business being routed.
+	return piece.Name.Kind == entry.KindHolding && piece.Extent() == piece.Name.Range && holder != entry.Pool
+}
+
 // WithEnded is [Of], but has each ended set as one with no members.
 func WithEnded(piece state.Record, holder entry.HolderID, holdsAll func(number.Range) bool) routes.Data {
 	d := routes.Data{Numbers: piece.Name.Range}
-	// The pool's key is the registrar's, which is online, and free numbers have no business being routed.
-	if piece.Name.Kind != entry.KindHolding || piece.Extent() != d.Numbers || holder == entry.Pool {
+	if !MayCount(piece, holder) {
 		return d
 	}
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(piece.Fields)), func(name string) bool { return !routes.IsField(name) })

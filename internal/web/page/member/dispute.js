@@ -5,6 +5,7 @@ import { card, code, hint } from "../ui/blocks.js";
 import { el, fill } from "../ui/dom.js";
 import { checkbox, group, linesField, textField } from "../ui/forms.js";
 import { draftForm } from "./drafting.js";
+import { openKey } from "./key.js";
 
 /** @import { Entry } from "../reading.js" */
 /** @import { Theft } from "../jobs.js" */
@@ -29,11 +30,14 @@ export function disputing(holder, entries, marked) {
     const first = new Map(
       entries.filter((entry) => disowned.has(entry)).flatMap(({ index, signers = [] }) => signers.map(({ key }) => [key, index])),
     );
+    const names = new Map(entries.flatMap(({ signers = [] }) => signers.map(({ key, name }) => [key, name])));
+    const whose = (/** @type {string} */ key) =>
+      [key === openKey()?.key && "your open key", names.get(key)].filter(Boolean).map((name) => `It is ${name}. `);
     const boxes = Array.from(first, ([key, from]) => ({
       theft: { key, from },
       ...checkbox([code(key), " was stolen"], {
         checked: ticked.includes(key),
-        help: `This disowns all that it signed from entry ${from} on.`,
+        help: `${whose(key).join("")}This disowns all that it signed from entry ${from} on.`,
       }),
     }));
     suspects = boxes;

@@ -13,7 +13,8 @@ import { entriesView } from "../views/entries.js";
 import { moment } from "../views/time.js";
 import { ownWarnings } from "../views/warnings.js";
 
-/** @import { Changes, ChangesRequest } from "../reading.js" */
+/** @import { Changes, ChangesRequest, Entry } from "../reading.js" */
+/** @import { Content } from "../ui/dom.js" */
 
 /** @type {import("../ui/links.js").Screen} */
 export const changes = (parameter, left) => {
@@ -43,12 +44,14 @@ async function start(request, signal) {
 
 /** @param {Changes} changes */
 async function changesView({ holder, entries, omitted, epoch, complete, summary, proven, notProven, confirm, warnings }) {
-  const confirming = confirm && confirmation(confirm, entries.length > 0);
+  const confirming = confirm && confirmation(confirm, entries.length > 0, omitted);
   const { mark, form } = disputing(holder.query, entries, (any) => confirming && (confirming.hidden = any));
   const basis = facts([
     ["Proven", list(proven)],
     ["Not proven", list(notProven)],
   ]);
+  const flagged = entries.filter(({ level }) => level !== "plain");
+  const everyday = entries.filter(({ level }) => level === "plain");
   const title = complete ? "This list is proven complete" : "This list is not proven complete";
   return [
     await ownWarnings(warnings),
@@ -56,26 +59,39 @@ async function changesView({ holder, entries, omitted, epoch, complete, summary,
       p(summary, " The log was read ", age, " ago."),
       complete ? folded("What was proven", basis) : basis,
     ]),
-    entries.length > 0 && card("", entriesView(entries, mark), !!omitted && hint(`${omitted} older everyday changes are not shown.`)),
+    flagged.length > 0 && card("For you to look at", entriesView(flagged, mark)),
+    everyday.length > 0 && card("Everyday changes", inSteps(everyday, mark), !!omitted && hint(`${omitted} older ones are left out.`)),
     form,
     confirming,
   ];
 }
 
 /**
+ * Draws a long list as far as the reader asks.
+ * @param {Entry[]} entries
+ * @param {(entry: Entry) => Content} mark
+ */
+function inSteps(entries, mark) {
+  const step = 200;
+  const rest = entries.slice(step);
+  const place = el("div", "stack");
+  const more = () => (fill(place, inSteps(rest, mark)), moveTo(place));
+  fill(place, row(button(`Show older ones (${rest.length} more)`, more)));
+  return [entriesView(entries.slice(0, step), mark), rest.length > 0 && place];
+}
+
+/**
  * @param {string} confirm
  * @param {boolean} any
+ * @param {number} [omitted]
  */
-function confirmation(confirm, any) {
+function confirmation(confirm, any, omitted) {
+  const label = omitted ? `I confirm these changes, and the ${omitted} that are left out` : "I confirm these changes";
   const act = async () => {
     await call("confirmChanges", { confirm });
     fill(place, notice("good", "Confirmed", p("Next time, this browser shows you only what is newer.")));
     moveTo(place);
   };
-  const place = el(
-    "div",
-    "stack",
-    action({ label: any ? "I confirm these changes" : "Start from here next time", doing: "Confirming", act, primary: true }),
-  );
+  const place = el("div", "stack", action({ label: any ? label : "Start from here next time", doing: "Confirming", act, primary: true }));
   return place;
 }

@@ -7,7 +7,7 @@ import { keyChooser, openKey, secretFields } from "../member/key.js";
 import { card, code, folded, heading, hint, notice, p } from "../ui/blocks.js";
 import { el, fill, moveTo } from "../ui/dom.js";
 import { action, button, form } from "../ui/forms.js";
-import { go, redraw } from "../ui/links.js";
+import { address, go, redraw } from "../ui/links.js";
 import { failure, later } from "../ui/work.js";
 import { effectsView, signaturesView } from "../views/review.js";
 
@@ -18,7 +18,8 @@ import { effectsView, signaturesView } from "../views/review.js";
 /** @type {import("../ui/links.js").Screen} */
 export const review = (parameter, signal) => {
   const draw = async () => {
-    const draft = parameter("id") || ((await call("openDraft", { link: parameter("draft") })).draft ?? "");
+    const [id, link] = [parameter("id"), parameter("draft")];
+    const draft = id && !link ? id : ((await call("openDraft", { draft: id, link })).draft ?? "");
     const open = openKey();
     const reviewed = await call("review", { draft, signer: open?.key }, { signal });
     const signatures = el("div", "stack", signaturesView(reviewed));
@@ -27,8 +28,12 @@ export const review = (parameter, signal) => {
     const desk = {
       draft,
       show: (content) => (fill(next, content), moveTo(next)),
-      signed: (now) => fill(signatures, signaturesView(now)),
+      signed: (now) => (fill(signatures, signaturesView(now)), keepInAddress(now)),
     };
+    // A reload forgets the draft, and must then find it with every signature that it has.
+    const keepInAddress = (/** @type {Review} */ { link }) =>
+      link && !signal.aborted && history.replaceState(history.state, "", address("review", { id: draft, draft: link }));
+    keepInAddress(reviewed);
     fill(next, nextStep(desk, reviewed, open));
     return [effectsView(draft, reviewed), signatures, next];
   };
@@ -56,6 +61,12 @@ function isReady({ kind, missing }) {
 function nextStep(desk, review, open) {
   const { draft, show } = desk;
   if (review.unsettled) return settling(desk);
+  if (review.logged) {
+    return [
+      notice("info", "This is in the log already", p(review.logged)),
+      isReady(review) && action({ label: "Get its receipt", doing: "Asking", act: () => submit(draft, show) }),
+    ];
+  }
   if (isReady(review) && review.signed.length > 0) {
     return [
       card("Ready to submit", action({ label: "Submit", doing: "Submitting", act: () => submit(draft, show), primary: true })),

@@ -1,12 +1,13 @@
 // Checks a file that somebody was given.
 
 import { call } from "../bridge.js";
-import { card, facts, folded, heading, hint, list, p, quoted } from "../ui/blocks.js";
+import { card, facts, folded, heading, hint, list, p, quoted, row } from "../ui/blocks.js";
 import { el } from "../ui/dom.js";
 import { contentOf, dropZone } from "../ui/files.js";
-import { fileField } from "../ui/forms.js";
+import { button, fileField } from "../ui/forms.js";
 import { ageing } from "../views/ageing.js";
 import { entriesView } from "../views/entries.js";
+import { warningView } from "../views/warnings.js";
 
 /** @type {Record<import("../reading.js").Verified["outcome"], import("../ui/blocks.js").Tone>} */
 const tones = { valid: "good", undecided: "warning", undone: "danger", fork: "danger" };
@@ -41,6 +42,7 @@ export const verify = () => {
       epoch,
       text = "",
       entries = [],
+      warnings = [],
       proven = [],
       notProven = [],
     } = await call(
@@ -56,6 +58,7 @@ export const verify = () => {
       ["Not proven", list(notProven)],
     ]);
     return [
+      warnings.map(warningView),
       ageing({ tone: tones[outcome], title, old: title, ageSeconds: 0, epoch }, (age) => [
         p(says),
         hint(quoted(file.name), ", checked ", age, " ago"),
@@ -70,6 +73,10 @@ export const verify = () => {
       "Check a receipt, a saved answer, a recovery’s certificate or a notice. The file stays on this device, and the registry is asked whether it still stands.",
     ),
     dropZone({ label: "Choose a file to verify", doing: "Checking the file", act }),
-    folded("Judge it by a recovery’s certificate", certificates.node),
+    folded(
+      "Judge it by a recovery’s certificate",
+      certificates.node,
+      row(button("Use no certificate", () => (certificates.control.value = ""))),
+    ),
   ];
 };

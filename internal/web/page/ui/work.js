@@ -9,6 +9,7 @@ import { announce, el, fill, moveTo } from "./dom.js";
 /** @type {Record<string, [Tone, string]>} */
 const failures = {
   input: ["warning", "That cannot be used"],
+  false: ["danger", "Do not rely on this file: it is forged, damaged, or another registry’s"],
   refused: ["danger", "Refused"],
   alarm: ["danger", "Stopped by an alarm"],
   fenced: ["warning", "The registry takes no changes now"],
