@@ -68,7 +68,7 @@ func (r *Reader) lookup(ctx context.Context, request LookupRequest) (Lookup, err
 	for _, other := range others {
 		l.Warnings = append(l.Warnings, Warning{Kind: "reading", Title: "That can mean something else too", Text: answers.AlsoMeans(request.Query, q.Range, other)})
 		if spelling := other.Spelling(); spelling != "" {
-			l.Links = append(l.Links, Link{"Look up " + spelling, spelling})
+			l.Links = append(l.Links, Link{fmt.Sprintf("Look up %.23s", spelling), spelling})
 		}
 	}
 	switch {
