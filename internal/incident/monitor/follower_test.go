@@ -43,7 +43,7 @@ func TestKnownIssueTheMonitorKeepsNothingOfABacklogThatFillsItsLink(t *testing.T
 	m := &monitor{pulse: new(Pulse)}
 	m.auditor.Chain, m.auditor.Log, m.auditor.Sources.Locations = r.Trust, progress.New(io.Discard), []string{"http://" + source}
 	f := &follower{monitor: m, own: new(owncopy.Extender), rounds: map[checkpoint.Tree]bool{}}
-	err = f.advance(t.Context(), checkpoint.Tree{Size: uint64(tree.N), Root: checkpoint.Hash(tree.Hash)})
+	err = f.advance(t.Context(), checkpoint.Tree{Size: uint64(tree.N), Root: tree.Hash})
 	if f.edge.Size() == 0 && !f.tooLarge {
 		t.Skipf("known issue: it pulled %d true bytes, checked no entry, and began no audit (%v)", narrow.Pulled(), err)
 	}
