@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -63,6 +64,8 @@ func (o *outlook) ofRecordOp(ctx context.Context, i int, op *entry.RecordOp) (lo
 	// A merge keeps the fields that it does not name, but only one from a routing command, or that Replaces, is meant for a record that has any.
 	whole := !op.IsMerge() || o.bundle[i].Keeps || op.Name.Kind != entry.KindHolding || !inforce.HasFields(given) && !o.bundle[i].Replaces
 	stays := func(name string) bool { value, named := given[name]; return value != "" || !named && !whole }
+	// A signed order is meant to prevail, or its holder could stop it by an edit.
+	guardsValues := whole && !signers.Quorum(o.client.Chain().Current(), signers.Of(o.bundle[i].Change))
 	isSame := func(has map[string]string) func(string) bool {
 		return func(name string) bool { return given[name] == has[name] }
 	}
@@ -90,7 +93,7 @@ func (o *outlook) ofRecordOp(ctx context.Context, i int, op *entry.RecordOp) (lo
 		}
 		if lost := slices.DeleteFunc(slices.Sorted(maps.Keys(p.Fields)), stays); len(lost) > 0 {
 			loss.Overwrite = fmt.Sprintf("%s exists, and would lose its fields %q", op.Name, lost)
-		} else if replaced := slices.DeleteFunc(slices.Sorted(maps.Keys(p.Fields)), isSame(p.Fields)); whole && len(replaced) > 0 {
+		} else if replaced := slices.DeleteFunc(slices.Sorted(maps.Keys(p.Fields)), isSame(p.Fields)); guardsValues && len(replaced) > 0 {
 			loss.Overwrite = fmt.Sprintf("%s exists, and would lose its values of %q", op.Name, replaced)
 		}
 	}

@@ -9,3 +9,5 @@
 **Fix.** A value that differs counts too. Creations of one record or contact from one memory take turns.
 
 **Test.** `slips.txtar` and `colleague.txtar`.
+
+**The fix caused a bug,** which an older test caught before the release: a holder could stop a signed order by an edit. Orders are exempt once signed.

@@ -9,3 +9,5 @@
 **Fix.** If a noted change is what the command would write over, it exits 3, and gives the command that settles that one.
 
 **Test.** `colleague.txtar`.
+
+**The fix caused a crash,** which an older test caught before the release: a route command that failed on its arguments left a typed nil.

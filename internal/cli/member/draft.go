@@ -112,7 +112,7 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 
 // unlessAwaited turns a command's failure into an unknown outcome, if what it was to undo may still arrive.
 func (d *drafting) unlessAwaited(op entry.Op, failure error) error {
-	if op == nil || !undoes(op) {
+	if !undoes(op) {
 		return failure
 	}
 	path, earlier := d.Client.Pending().Awaiting(op)
@@ -123,15 +123,17 @@ func (d *drafting) unlessAwaited(op entry.Op, failure error) error {
 		failure.Error(), earlier.Op, output.CommandLine("change", "submit", path))}}
 }
 
-// undoes reports whether op takes something away.
+// undoes reports whether op takes something away. A drafting that failed may have left any kind of nil.
 func undoes(op entry.Op) bool {
 	switch op := op.(type) {
 	case *entry.RecordOp:
-		return op.Action == entry.CodeDeleteRecord || slices.Contains(slices.Collect(maps.Values(op.Fields.Map())), "")
+		return op != nil && (op.Action == entry.CodeDeleteRecord || slices.Contains(slices.Collect(maps.Values(op.Fields.Map())), ""))
 	case *entry.SetRole:
-		return !op.Grant
+		return op != nil && !op.Grant
+	case *entry.RemoveContact:
+		return op != nil
 	}
-	return op.Code() == entry.CodeRemoveContact
+	return false
 }
 
 // isSettling reports whether the command only asks what became of its earlier run.

@@ -63,7 +63,7 @@ func TestOneOrderReplacesEveryContact(t *testing.T) {
 	s.JSON(0, "contact", "replace", "ACME", heir.Public().String(), "--trust", s.Trust, "--out", order)
 	hidden := sig.GenerateKey()
 	site.Must(c.Do(t.Context(), &entry.AddContact{Holder: acme, Contact: entry.Contact{Key: hidden.Public(), Roles: entry.AllRoles}}, site.Keys{stolen}))
-	submit := []string{"change", "submit", order, "--trust", s.Trust}
+	submit := []string{"change", "submit", order, "--trust", s.Trust, "--yes"}
 	for _, trustee := range s.Trustees() {
 		path := filepath.Join(t.TempDir(), "trustee.key")
 		s.Check(sig.WriteKeyFile(path, trustee))

@@ -138,7 +138,9 @@ func TestRecordCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 	s.run("record create --key victim.key", created, "netname=NEW")
 	s.run("record create --key victim.key --replace", replaced, "netname=NEW")
 	s.run("record sync --key victim.key VICTIM", s.write("rows.csv", "range,netname\n"+synced+",NEW\n"))
-	s.run("record create --key victim.key", restored, "netname=NEW") // as a sync advises for a record that has lost a part
+	// A sync edits what is left of a record that has lost a part, and advises its creation.
+	s.run("record edit --key victim.key --at 10.1.4.128/25", restored, "netname=NEW")
+	s.run("record create --key victim.key", restored, "netname=NEW")
 	s.Recover(0, "--source", s.Disk)
 	s.Serve()
 	for _, prefix := range []string{created, synced, restored} {
