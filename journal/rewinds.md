@@ -1,5 +1,7 @@
 # Rewinds: recovering from a backup that is older than the latest record
 
+**This rule was reverted before any release.** It is 50a96b5d, with the parts of a2cda3d1, 39cee840, cd984492, aaa66050 and 6604907b that served it. [Why](#why-it-was-reverted) is at the end.
+
 ## The problem
 
 A head had to extend the latest record's head, and that proof takes the hashes of the entries between a backup's end and that head. If only the backup is left, they are gone.
@@ -24,7 +26,7 @@ Earlier rulings keep their indexes, so what a recovery in between voided stays v
 
 ## What is new
 
-[One rule](../docs/spec/trust.md#rewinds), for trustees and readers of certificates. We had hoped for none, since a head may already go on past a lost floor. But that takes a later tree which witnesses signed, and none signed this one.
+One rule, for trustees and readers of certificates. We had hoped for none, since a head may already go on past a lost floor. But that takes a later tree which witnesses signed, and none signed this one.
 
 - The kept tree must be a record's head, or a note of an earlier epoch. Retired witnesses could sign any such note, so more than may lie of its signers must still be in office.
   A backup from before most witnesses were replaced therefore gives no rewind to its own end. Make a backup after such an upkeep.
@@ -44,3 +46,18 @@ If a receipt or a damaged copy proves later entries too, the trustees must still
 Forty seeds of `TestARecoveryKeepsAllThatAnyOneBackupHolds` passed, and six run in CI. On a loaded machine, a rewind from 270,011 entries to a backup of 70,010 took 1.6 s, with 4 witnesses.
 
 Witnesses, mirrors, a replica, a follower, a watch and an audit of 0.18.0 all went on across a rewind. Its `verify` refused the certificate.
+
+## Why it was reverted
+
+A model acting as tester broke it in six ways. Three were faults of the rule, which a release would have fixed for ever.
+
+| Find | What happened |
+|---|---|
+| `rewind-retired-witness-gets-a-fork-certified` | An honest witness in office can sign in a closed epoch, if it never heard of the fence. With a retired key, that made a quorum for a fork, and the trustees certified it. |
+| `rewind-sign-takes-entries-for-blanks` | Nothing tied the blanks on the `lost` lines to the head's root. |
+| `rewind-drops-a-trustees-vouched-copy` | The rule had no room for a vouched base, or for the checkpoints that witnesses retain. |
+| `rewind-lying-mirror-replaces-the-backups-cut` | A mirror that only claimed a size hid the rewind. |
+| `rewind-notices-do-not-verify` | Validity hung on a comment line, which notices drop. |
+| `rewind-blank-over-an-old-hole-stops-watches` | A watch took an earlier hole's hash for a blank's. |
+
+The wrong guess was that one honest signer in office puts a note in the next record's head.

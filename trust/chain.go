@@ -38,7 +38,7 @@ func NewChain(founding *Record) (*Chain, error) {
 	if err := founding.Config.Approved(founding); err != nil {
 		return nil, fmt.Errorf("founding record: %w", err)
 	}
-	return &Chain{epochs: []*Epoch{newEpoch(nil, founding, founding.Context(), Addresses{})}}, nil
+	return &Chain{epochs: []*Epoch{newEpoch(founding, founding.Context(), Addresses{})}}, nil
 }
 
 // Name returns the registry's name, which is only a label.
@@ -125,7 +125,7 @@ func (c *Chain) Extend(records ...*Record) (*Chain, error) {
 		if last.inFile != nil && last.inFile[r.Digest()] {
 			addresses = last.addresses
 		}
-		next := newEpoch(last, r, context, addresses)
+		next := newEpoch(r, context, addresses)
 		next.inFile = last.inFile
 		c = &Chain{append(slices.Clip(c.epochs), next)}
 	}

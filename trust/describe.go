@@ -53,9 +53,6 @@ func (r *Record) Describe() string {
 	if r.KeptIrregular > 0 {
 		t.line("KEEPS %d irregular changes: they are valid, but the leader should have refused them. The findings list them.", r.KeptIrregular)
 	}
-	if r.Rewinds() {
-		t.line("REWINDS the log to before the last record. Blanks take the place of all that followed, since even its hashes are lost.")
-	}
 	for _, h := range r.Lost {
 		t.line("GIVES UP entries %d to %d. They were witnessed, and may have been saved updates. Their hash is %s.", h.First, h.End-1, h.Hash)
 	}

@@ -30,7 +30,7 @@ func (e *Epoch) ProveHead(r *Record, head Hashes) []Prefix {
 	if r.Cosigned != nil {
 		trees = append(trees, r.Cosigned.Tree)
 	}
-	return ProvePrefixes(r.Head, head, append(trees, e.pointsOf(r)...))
+	return ProvePrefixes(r.Head, head, trees)
 }
 
 // ProvePrefixes returns a proof for each of the trees that a head extends.
@@ -79,7 +79,7 @@ func (e *Epoch) answersIn(r *Record, contains func(checkpoint.Tree) bool) Within
 }
 
 // CheckHead checks that the head of r, a record that passes CheckNext, is proven
-// to extend e's head or to rewind the log, and that a quorum of witnesses' answers is in it or on
+// to extend e's head, and that a quorum of witnesses' answers is in it or on
 // branches that r leaves out by name. WeighHead says what those answers prove.
 func (e *Epoch) CheckHead(r *Record, prefixes []Prefix) (Within, error) {
 	if e.Escrows() && len(r.Unsaved) > 0 {
@@ -115,7 +115,6 @@ func (e *Epoch) testimony(r *Record) *Testimony {
 		MirrorQuorum: e.Config.Mirrors.Quorum, AllMirrors: len(e.Config.Mirrors.Members), Floor: e.Record.Head,
 	}
 	t.FloorLost = slices.ContainsFunc(r.Lost, func(h Hole) bool { return h.First < t.Floor.Size && t.Floor.Size < h.End })
-	t.Rewinds, t.RewindPoints = r.Rewinds(), e.pointsOf(r)
 	if r.Escrow != nil {
 		t.Escrowed = r.Escrow.Tree
 	}

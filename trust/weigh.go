@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -66,9 +65,6 @@ type Testimony struct {
 	Floor checkpoint.Tree
 	// FloorLost says that the floor ends inside entries that no copy holds, so no hashes can show what extends it.
 	FloorLost bool
-	// Rewinds says that the head gives the floor up. It must then be one of RewindPoints, followed by blanks.
-	Rewinds      bool
-	RewindPoints []checkpoint.Tree
 	// Witnesses and Mirrors have the last checkpoint of each that answered.
 	Witnesses, Mirrors []checkpoint.Tree
 	// Cosigned is a tree that a quorum of witnesses cosigned, or zero.
@@ -83,9 +79,6 @@ type Testimony struct {
 // Where that proof can no longer be made, its word for a later tree stands in.
 func (t *Testimony) ShowsFloor(contains func(checkpoint.Tree) bool) bool {
 	isLater := func(tree checkpoint.Tree) bool { return tree.Size > t.Floor.Size && contains(tree) }
-	if t.Rewinds {
-		return slices.ContainsFunc(t.RewindPoints, contains)
-	}
 	if contains(t.Floor) {
 		return true
 	}
@@ -116,9 +109,6 @@ func (t *Testimony) Weigh(head checkpoint.Tree, prefixes []Prefix, branches []Br
 	within, err := t.provenWithin(head, prefixes)
 	if err != nil {
 		return Weight{}, err
-	}
-	if t.Rewinds { // It has no entry past what was saved.
-		return Weight{Standing: Vouched, Witnessed: head.Size, Credible: head.Size, Mirrored: head.Size}, nil
 	}
 	branches = slices.DeleteFunc(slices.Clone(branches), func(b Branch) bool { return !b.holds(head) })
 	stances := func(answers []checkpoint.Tree) (all []stance) {
@@ -159,13 +149,10 @@ func (t *Testimony) provenWithin(head checkpoint.Tree, prefixes []Prefix) (map[c
 		}
 		within[p.Tree] = true
 	}
-	switch shown := t.ShowsFloor(func(tree checkpoint.Tree) bool { return within[tree] }); {
-	case !shown && t.Rewinds:
-		return nil, errors.New("the head rewinds the log, and is not proven to be a saved history followed by blanks")
-	case !shown:
+	if !t.ShowsFloor(func(tree checkpoint.Tree) bool { return within[tree] }) {
 		return nil, fmt.Errorf("the head is not proven to extend the head of the epoch before, at size %d", t.Floor.Size)
 	}
-	within[t.Floor] = !t.Rewinds
+	within[t.Floor] = true
 	return within, nil
 }
 

@@ -63,25 +63,7 @@ func SubtreeOf(first, end uint64, hash Hash) (Subtree, bool) {
 // Holes lists disjoint subtrees, in order, whose entries are lost.
 type Holes []Subtree
 
-// Blank stands in a tree for a subtree whose very hash is lost. It is of no leaf or node, since their hashes begin with a prefix.
-var Blank Hash = sha256.Sum256([]byte("cadastre blank v1\n"))
-
-// Blanks returns the fewest blank subtrees that cover the entries [first, end).
-func Blanks(first, end uint64) (blanks Holes) {
-	for first < end {
-		level := min(bits.TrailingZeros64(first), bits.Len64(end-first)-1)
-		blanks = append(blanks, Subtree{Level: level, N: first >> level, Hash: Blank})
-		first += 1 << level
-	}
-	return blanks
-}
-
-// Blanks returns those of the holes that are blank.
-func (h Holes) Blanks() Holes {
-	return slices.DeleteFunc(slices.Clone(h), func(s Subtree) bool { return s.Hash != Blank })
-}
-
-// Outermost sorts subtrees and drops those that lie within another. A blank replaces a hole of the same entries.
+// Outermost sorts subtrees and drops those that lie within another.
 func Outermost(lists ...Holes) Holes {
 	all := slices.Concat(lists...)
 	slices.SortFunc(all, func(a, b Subtree) int {
@@ -91,8 +73,6 @@ func Outermost(lists ...Holes) Holes {
 	for _, h := range all {
 		if len(kept) == 0 || h.First() >= kept[len(kept)-1].End() {
 			kept = append(kept, h)
-		} else if last := &kept[len(kept)-1]; h.Hash == Blank && h.Level == last.Level {
-			*last = h
 		}
 	}
 	return kept

@@ -20,24 +20,18 @@ type Cut struct {
 	// Marked says that it keeps every saved update, provided that at most one mirror has lied or lost its disk.
 	// Its end may be a round that was never saved.
 	Marked bool `json:"marked,omitempty"`
-	// RewindsTo, if not 0, is how many entries it keeps. The rest of it is blank.
-	RewindsTo uint64 `json:"rewinds_to,omitempty"`
 }
 
 // Cuts lists the newest note that the sources hold, and each earlier note, mirror's answer, escrowed
-// note and vouched tree that would do as a cut, shortest first. Any rewind comes before them.
+// note and vouched tree that would do as a cut, shortest first.
 func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 	ev, err := evidence.withQuorum()
 	if err != nil {
 		return nil
 	}
-	rewind, mayRewind := Rewind(*ev, pool)
-	if mayRewind {
-		cuts = append(cuts, rewind)
-	}
 	base := ev.base(pool)
 	if base == nil {
-		return cuts
+		return nil
 	}
 	trees := append(slices.Concat(treesOf(ev.Mirrors), ev.attested()), treeOf(base), ev.Floor)
 	for _, c := range ev.Cosigned {
@@ -48,13 +42,12 @@ func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 	marked := false
 	for _, t := range ev.worthListing(pool, trees, base) {
 		h, err := ev.cutAt(pool, t, base)
-		// If only the records' hashes prove it, it keeps nothing that the rewind lacks.
-		if err != nil || mayRewind && t == ev.Floor && !isCopiedUpTo(h.Tree, rewind.RewindsTo+1) && !isEndHeld(h.Tree) {
+		if err != nil {
 			continue
 		}
 		// Whatever extends the marked cut keeps as much, and only adds what was not saved.
 		mark := !marked && ev.keepsEverySavedUpdate(pool, h)
-		cuts, marked = append(cuts, Cut{Tree: t, Marked: mark}), marked || mark
+		cuts, marked = append(cuts, Cut{t, mark}), marked || mark
 	}
 	return cuts
 }
@@ -76,14 +69,9 @@ func (ev *Evidence) worthListing(pool *stitch.Pool, trees []checkpoint.Tree, bas
 
 // isEndHeld tells a copy's tree from one that only a receipt's or a record's hashes prove. The copy may have lost some of its last tile.
 func isEndHeld(tree *stitch.Tree) bool {
-	return isCopiedUpTo(tree, tree.Size()) || canRead(tree, (tree.Size()-1)/segment.TileSize*segment.TileSize)
-}
-
-// isCopiedUpTo reports whether a source that is a copy of the log claims so many entries.
-func isCopiedUpTo(tree *stitch.Tree, size uint64) bool {
-	return slices.ContainsFunc(tree.Sources(), func(src stitch.Source) bool {
+	return canRead(tree, (tree.Size()-1)/segment.TileSize*segment.TileSize) || slices.ContainsFunc(tree.Sources(), func(src stitch.Source) bool {
 		_, isSparse := src.(*stitch.Sparse)
-		return !isSparse && src.Size() >= size
+		return !isSparse && src.Size() >= tree.Size()
 	})
 }
 
@@ -234,9 +222,6 @@ func CutAt(evidence Evidence, pool *stitch.Pool, at checkpoint.Tree) (*Head, err
 		return nil, err
 	}
 	ev, _ := evidence.withQuorum() // Find has counted them.
-	if rewound := ev.rewoundAt(pool, at); rewound != nil {
-		return rewound, nil
-	}
 	base := ev.base(pool)
 	if base == nil {
 		return nil, ev.stuck(pool, stitch.Exhaustive)
@@ -255,9 +240,6 @@ func CutAt(evidence Evidence, pool *stitch.Pool, at checkpoint.Tree) (*Head, err
 
 func (ev *Evidence) cutAt(pool *stitch.Pool, at checkpoint.Tree, base *stitch.Tree) (*Head, error) {
 	tree := ev.prove(pool, at, stitch.Exhaustive)
-	if tree != nil && ev.isRewound(tree) {
-		return nil, errors.New("the cut rewinds the log, and the sources hold a later history than the one that it keeps")
-	}
 	if tree == nil {
 		return nil, fmt.Errorf("the sources hold no history of %d entries with root %s that continues the latest record", at.Size, at.Root)
 	}
@@ -305,9 +287,6 @@ func AtRisk(evidence Evidence, pool *stitch.Pool, cuts ...checkpoint.Tree) stitc
 				risk.First = min(risk.First, at.Size, ev.mustKeep(pool, cut, base).Size())
 			}
 		}
-	}
-	if rewind, ok := Rewind(*ev, pool); ok && slices.Contains(cuts, rewind.Tree) {
-		risk.First = rewind.RewindsTo
 	}
 	for _, c := range ev.Cosigned { // which exceed the bound only if too many witnesses have lied or lost their disks
 		risk.End = max(risk.End, c.Note.Size)

@@ -64,8 +64,6 @@ type Evidence struct {
 	Escrowed           []Escrowed
 	// Vouched are trees that the witnesses' retained checkpoints show to be witnessed. They bear only on cuts.
 	Vouched []checkpoint.Tree
-	// Earlier are the histories before the floor to which the next record may rewind the log.
-	Earlier []trust.RewindPoint
 	// Unread names the mirrors whose copies, and so whose notes, were not read.
 	Unread []string
 }
@@ -134,11 +132,6 @@ func (ev *Evidence) testimony(head *stitch.Tree) *trust.Testimony {
 		Quorum: ev.Quorum, Credible: ev.Credible, MirrorQuorum: ev.MirrorQuorum, AllMirrors: ev.AllMirrors,
 		Floor: ev.Floor, FloorLost: ev.MayGiveUp && !isPlaced && ev.Floor.Size < head.Size(),
 		Witnesses: treesOf(ev.Witnesses), Mirrors: treesOf(ev.Mirrors),
-	}
-	if t.Rewinds = ev.isRewound(head); t.Rewinds {
-		for _, p := range ev.Earlier {
-			t.RewindPoints = append(t.RewindPoints, p.Tree)
-		}
 	}
 	if ev.Escrow && ev.escrowOf(treeOf(head)) != nil {
 		t.Escrowed = treeOf(head)

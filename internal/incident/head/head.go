@@ -13,8 +13,7 @@
 // their answers as within the head if it can prove that round unsaved (unsaved.go).
 //
 // Where the sources hold no such history, Find says what is lacking (stuck.go). The only
-// other way to a head is a cut, which the trustees name by size and root (cut.go). One kind
-// of cut goes back to a backup from before the latest record (rewind.go).
+// other way to a head is a cut, which the trustees name by size and root (cut.go).
 //
 // The functions here check no signature and talk to nobody. They take evidence that the
 // caller has verified, and a pool of untrusted copies in which to look for the hashes that
@@ -151,15 +150,12 @@ func Describe(ev Evidence, pool *stitch.Pool, tree *stitch.Tree) *Head {
 // place sorts the evidence into what a tree, which may be nil, contains and what it does not.
 func (ev *Evidence) place(tree *stitch.Tree) *Head {
 	h := &Head{Tree: tree}
-	if tree != nil && ev.isRewound(tree) {
-		h.Note = ev.keptBy(tree).Note
-	}
 	outside := map[checkpoint.Tree]*Branch{}
 	inside := map[checkpoint.Tree]bool{} // Most answers are the same few trees.
 	branch := func(t checkpoint.Tree) *Branch {
 		switch {
 		case inside[t] || outside[t] != nil:
-		case t.Size == 0 || tree != nil && (contains(tree, t) || t == ev.Floor && !ev.isRewound(tree) && ev.extendsFloor(tree)):
+		case t.Size == 0 || tree != nil && (contains(tree, t) || t == ev.Floor && ev.extendsFloor(tree)):
 			inside[t] = true
 		default:
 			outside[t] = &Branch{Tree: t}

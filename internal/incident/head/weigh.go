@@ -23,7 +23,7 @@ func (ev *Evidence) weigh(h *Head, pool *stitch.Pool, effort stitch.Effort) trus
 	if h.Note != nil {
 		t.Cosigned = h.Note.Tree
 	}
-	prefixes := trust.ProvePrefixes(head, h.Tree, slices.Concat(t.Witnesses, t.Mirrors, t.RewindPoints, []checkpoint.Tree{t.Floor, t.Cosigned}))
+	prefixes := trust.ProvePrefixes(head, h.Tree, slices.Concat(t.Witnesses, t.Mirrors, []checkpoint.Tree{t.Floor, t.Cosigned}))
 	// Without the hashes to prove the floor the weight is zero, which claims nothing.
 	w, _ := t.Weigh(head, prefixes, nil)
 	if w.Standing != trust.Vouched || !w.Complete || w.MoreWitnessed {

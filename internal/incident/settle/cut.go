@@ -1,7 +1,6 @@
 package settle
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,11 +30,8 @@ func ParseCut(text string) (t checkpoint.Tree, err error) {
 }
 
 // cut gives s the head at CutAt, or a refusal.
-func (q *Search) cut(ctx context.Context, s *Standing) {
+func (q *Search) cut(s *Standing) {
 	at := *q.CutAt
-	if rewind, ok := head.Rewind(q.evidence(s), s.Copies.Pool); ok && rewind.Tree == at {
-		s.Copies = q.openCopies(ctx, s.Heard, patientPass, rewind.Blanks())
-	}
 	h, err := q.cutAt(s, at)
 	if needless, ok := errors.AsType[*head.Needless](err); ok {
 		if s.Head = needless.Head; s.Head.Tree.Contains(at.Size, at.Root) {
@@ -123,9 +119,7 @@ func (q *Search) offerCuts(r *findings.Refusal, s *Standing) {
 		if c.Marked {
 			name += " (marked: it keeps every saved update, unless two mirrors have lied or lost their disks)"
 		}
-		if c.RewindsTo > 0 {
-			name += fmt.Sprintf(" (it keeps the first %d entries, which a copy from before the latest record holds, and gives up the rest)", c.RewindsTo)
-		} else if lost := endingInHoles(r.Cuts, s.Copies.Pool.Prove(c.Size, c.Root, stitch.Exhaustive), s.Copies.Pool); len(lost) > 0 {
+		if lost := endingInHoles(r.Cuts, s.Copies.Pool.Prove(c.Size, c.Root, stitch.Exhaustive), s.Copies.Pool); len(lost) > 0 {
 			name += fmt.Sprintf(" (it also loses earlier entries, which the cut at %d keeps)", lost[len(lost)-1].Size)
 		}
 		trees, all = append(trees, c.Tree), append(all, name)
@@ -138,10 +132,6 @@ func (q *Search) offerCuts(r *findings.Refusal, s *Standing) {
 // endingInHoles returns those of the cuts that end among entries which a tree, which may be nil, lacks.
 func endingInHoles(cuts []head.Cut, tree *stitch.Tree, pool *stitch.Pool) []head.Cut {
 	return slices.DeleteFunc(slices.Clone(cuts), func(c head.Cut) bool {
-		if c.RewindsTo > 0 && tree != nil {
-			_, isPlaced := tree.RootAt(c.RewindsTo)
-			return isPlaced
-		}
 		shorter := pool.Prove(c.Size, c.Root, stitch.Exhaustive)
 		return shorter == nil || tree == nil || !head.EndsInHole(shorter, tree)
 	})

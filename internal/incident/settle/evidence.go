@@ -40,9 +40,6 @@ func (q *Search) evidence(s *Standing) head.Evidence {
 		notes = append(slices.Clip(notes), s.pinned.Cosigned, s.pinned.Escrow)
 	}
 	ev.Cosigned = cosignedIn(e, notes...)
-	if ev.MayGiveUp {
-		ev.Earlier = e.RewindPoints(notes...)
-	}
 	if e.Escrows() {
 		ev.Escrowed = escrowedIn(e, slices.Concat(s.Heard.Escrowed, notes))
 	}

@@ -119,7 +119,7 @@ func (q *Search) explainStuck(r *findings.Refusal, stuck *head.Stuck, s *Standin
 		copies = "The sources hold every branch, so more copies will not help, though a member's --receipt may. "
 	}
 	r.WayOn += copies
-	if _, mayRewind := head.Rewind(q.evidence(s), s.Copies.Pool); !mayRewind && stuck.Missing != nil && *stuck.Missing == e.Record.Head {
+	if stuck.Missing != nil && *stuck.Missing == e.Record.Head {
 		r.WayOn += "No cut helps without those hashes. A receipt from after the latest record has them, and so has its --certificate if it is a recovery's. Also, " + findUnopenedHead + "."
 		return
 	}
