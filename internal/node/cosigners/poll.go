@@ -64,14 +64,35 @@ func (p *Poll[T]) WaitUnless(decided, enough func() bool, grace time.Duration) {
 		}
 		select {
 		case a := <-p.arrivals:
-			if a.err != nil {
-				p.Errors[a.name] = a.err
-			} else {
-				p.Replies[a.name] = a.reply
-			}
+			p.take(a)
 		case <-deadline:
 			return
 		}
+	}
+}
+
+// waitUntil returns when all have replied or failed, when decided holds, or at a deadline that several waits may share.
+// What has arrived is taken even if that has passed.
+func (p *Poll[T]) waitUntil(decided func() bool, deadline time.Time) {
+	for timeout := time.After(time.Until(deadline)); p.pending > 0 && !decided(); p.pending-- {
+		if len(p.arrivals) > 0 {
+			p.take(<-p.arrivals)
+			continue
+		}
+		select {
+		case a := <-p.arrivals:
+			p.take(a)
+		case <-timeout:
+			return
+		}
+	}
+}
+
+func (p *Poll[T]) take(a arrival[T]) {
+	if a.err != nil {
+		p.Errors[a.name] = a.err
+	} else {
+		p.Replies[a.name] = a.reply
 	}
 }
 

@@ -96,8 +96,9 @@ const RollPatience = 10 * time.Second
 // NotKnowing is NotConfirming for a recovery, which cannot wait for those that are down. A young registry has had
 // no old programs to wait for, so there the silent count as upgraded if a quorum answers, and all that do are.
 func (r *Roll) NotKnowing(lines int, patience time.Duration) []string {
-	behind := r.NotConfirming(lines, patience)
-	if behind != nil && r.isYoung && r.Mirrors.allAnswersKnow(lines, patience) && r.Witnesses.allAnswersKnow(lines, patience) {
+	deadline := time.Now().Add(patience)
+	behind := r.notConfirmingBy(lines, deadline)
+	if behind != nil && r.isYoung && r.Mirrors.allAnswersKnow(lines, deadline) && r.Witnesses.allAnswersKnow(lines, deadline) {
 		return nil
 	}
 	return behind
@@ -106,22 +107,27 @@ func (r *Roll) NotKnowing(lines int, patience time.Duration) []string {
 // NotConfirming returns nil if every mirror, and all but a few witnesses, say within the patience that they read
 // records with these trust.Lines. Otherwise it names those that keep the registry from changing over.
 func (r *Roll) NotConfirming(lines int, patience time.Duration) []string {
+	return r.notConfirmingBy(lines, time.Now().Add(patience))
+}
+
+func (r *Roll) notConfirmingBy(lines int, deadline time.Time) []string {
 	spare := -r.Witnesses.Quorum
 	for _, w := range r.Witnesses.Members {
 		if !w.Stock { // which could not answer the next fence
 			spare++
 		}
 	}
-	return slices.Concat(r.Mirrors.behind(lines, 0, patience), r.Witnesses.behind(lines, max(0, min(mostBehind, spare-1)), patience))
+	return slices.Concat(r.Mirrors.behind(lines, 0, deadline), r.Witnesses.behind(lines, max(0, min(mostBehind, spare-1)), deadline))
 }
 
 // allAnswersKnow reports whether a quorum answers, and each that does reads those lines.
-func (g *RollGroup) allAnswersKnow(lines int, patience time.Duration) bool {
+func (g *RollGroup) allAnswersKnow(lines int, deadline time.Time) bool {
 	enough := func() bool { return len(g.Replies) >= g.Quorum }
-	if g.WaitUnless(enough, func() bool { return true }, patience); !enough() {
+	if g.waitUntil(enough, deadline); !enough() {
 		return false
 	}
-	g.Wait(enough, Grace)
+	grace := min(max(Grace, time.Since(g.start)), time.Until(deadline))
+	g.waitUntil(func() bool { return false }, time.Now().Add(grace))
 	return !slices.ContainsFunc(g.Members, func(c trust.Cosigner) bool {
 		status, answered := g.Replies[c.Name]
 		return !c.Stock && (answered && status.Lines < lines || errors.Is(g.Errors[c.Name], errOldRelease))
@@ -129,7 +135,7 @@ func (g *RollGroup) allAnswersKnow(lines int, patience time.Duration) bool {
 }
 
 // behind names the members that are not known to read those lines, if they are more than allowed. A stock witness reads no record.
-func (g *RollGroup) behind(lines, allowed int, patience time.Duration) []string {
+func (g *RollGroup) behind(lines, allowed int, deadline time.Time) []string {
 	list := func() (names, certain []string) {
 		for _, c := range g.Members {
 			if !c.Stock && g.Replies[c.Name].Lines < lines {
@@ -145,7 +151,7 @@ func (g *RollGroup) behind(lines, allowed int, patience time.Duration) []string 
 		names, certain := list()
 		return len(names) <= allowed || len(certain) > allowed
 	}
-	g.WaitUnless(decided, func() bool { return true }, patience)
+	g.waitUntil(decided, deadline)
 	switch names, certain := list(); {
 	case len(certain) > allowed: // the others were not waited for, and may be fine
 		return certain

@@ -2,6 +2,7 @@ package cosigners
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,4 +64,22 @@ func TestKnownIssueOneFrozenMirrorHoldsUpTheFirstRecordOfVersion3(t *testing.T) 
 	if behind != nil || took >= RollPatience {
 		t.Skipf("known issue: after %v the record is held back by %v, so a recovery drops its bases, and an upkeep refuses", took, behind)
 	}
+}
+
+func TestFrozenCosignersOfBothGroupsCostARollItsPatienceOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := trusttest.Founding(8, 5, 3).Config
+		call := func(g trust.Group) *RollGroup {
+			return &RollGroup{g, Ask(t.Context(), g.Members, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
+				if slices.IndexFunc(g.Members, func(m trust.Cosigner) bool { return m.Name == c.Name }) >= g.Quorum {
+					<-ctx.Done()
+				}
+				return gate.Status{Lines: trust.LinesV3}, ctx.Err()
+			})}
+		}
+		roll, start := Roll{Witnesses: call(config.Witnesses), Mirrors: call(config.Mirrors), isYoung: true}, time.Now()
+		if behind := roll.NotKnowing(trust.LinesV3, RollPatience); behind != nil || time.Since(start) > RollPatience {
+			t.Errorf("after %v it is held back by %v", time.Since(start), behind)
+		}
+	})
 }
