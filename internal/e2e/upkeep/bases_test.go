@@ -86,7 +86,8 @@ func TestBasesAreCarriedAcrossAChangeOfTrusteesAndARecovery(t *testing.T) {
 	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 4, Quorum: 3})
 	s.Enrol(s.Client(), "BEFORE")
 	sat := sit(s)
-	vouchFalsely(s, 2, 40)
+	s.Enrol(s.Client(), "AFTER")
+	vouchFalsely(s, 40, sat+1)
 	roster, _ := s.Text("trust", "roster", s.Trust)
 	for _, file := range s.Keys.Trustees[3:] {
 		roster = strings.Replace(roster, site.Must(sig.ReadKeyFile(file)).Public().String(), sig.GenerateKey().Public().String(), 1)
@@ -100,12 +101,12 @@ func TestBasesAreCarriedAcrossAChangeOfTrusteesAndARecovery(t *testing.T) {
 	}
 	s.Check(s.Start(t.Context(), s.Mirrors[2]))
 	s.Check(s.Wait(t.Context(), s.Mirrors[2]))
-	wantListed(s, upkeepApart(s, "--roster", newBoard), 2, 40, sat)
+	wantListed(s, upkeepApart(s, "--roster", newBoard), 40, sat, sat+1)
 	s.Enrol(s.Client(), "BETWEEN")
 	if out, status := s.Upkeep("--newest-record"); status == 0 || !strings.Contains(out, "nothing would change") {
 		t.Fatalf("a second changeover: %s", out)
 	}
-	if out, status := s.Upkeep("--drop-base", trusttest.Base(2).Digest.String()); status != 0 {
+	if out, status := s.Upkeep("--drop-base", trusttest.Base(sat+1).Digest.String()); status != 0 {
 		t.Fatal(out)
 	}
 	wantListed(s, chainOf(s).Current().Record, 40, sat)
