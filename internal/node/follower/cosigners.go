@@ -122,14 +122,14 @@ func (u *upstreams) mirrorsLack(ctx context.Context, chain *trust.Chain, size ui
 func (u *upstreams) noteCurrent() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.wasCurrent = true
+	u.isStarting = false
 }
 
 // mayGoBack reports whether an earlier run may have served a later checkpoint than any upstream has shown.
 func (u *upstreams) mayGoBack() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.best.number.Less(u.possible) && !u.wasCurrent && (u.hasNoFloor || u.best.number != u.shown)
+	return u.isStarting && u.best.number.Less(u.possible)
 }
 
 var errRefused = errors.New("too many witnesses refuse for a quorum to answer")
@@ -188,8 +188,8 @@ func (u *upstreams) areBehind() bool {
 // An upstream that is cut off, or lies, can show one as old as the follower's own disk.
 func (u *upstreams) seemCurrent() bool {
 	u.mu.Lock()
-	// With no floor, even a fresh checkpoint may be behind the last that was served, so the witnesses get their chance.
-	checked := u.surveyed || u.best.isFresh() && (u.wasCurrent || !u.hasNoFloor || time.Since(u.started) > mirrorsPatience)
+	// At a start, even a fresh checkpoint may be behind the last that was served, so the witnesses get their chance.
+	checked := u.surveyed || u.best.isFresh() && (!u.isStarting || time.Since(u.started) > mirrorsPatience)
 	u.mu.Unlock()
 	return checked && !u.areBehind() && !u.mayGoBack()
 }

@@ -9,8 +9,8 @@
 //
 // It answers reads, and `GET /healthz` gives 200, only while it is less than 5 seconds behind its upstreams. After
 // a start, or a pause of 5 seconds, it waits until one of them shows a checkpoint that the witnesses have not
-// passed by two rounds, and until it has reached the last that it served. Its directory may be new or old, so unless
-// that ends just where the upstreams do, it also waits for the witnesses' last round, or for the mirrors to rule that out. If it loses its upstreams later, it
+// passed by two rounds, and until it has reached the last that it served. Its directory may be new or old, so after
+// a start it also waits for the witnesses' last round, or for the mirrors to rule that out. If it loses its upstreams later, it
 // answers on, with a `problem` in `/v1/status`, since each answer names its checkpoint. Filters name none, so they
 // stop after 10 seconds, unless the witnesses show that there is no later round.
 //

@@ -94,13 +94,10 @@ type upstreams struct {
 	// saved is a checkpoint that the witnesses prove saved. surveyed says that they have been asked.
 	saved    checkpoint.Number
 	surveyed bool
-	// shown is the newest checkpoint that the directory says an earlier run served. Unless that is the upstreams' newest, the directory
-	// may be new or old. An earlier run may then have served possible, which the witnesses have signed and no mirror has ruled out.
-	shown, possible checkpoint.Number
-	// wasCurrent says that this run has been current, and so is past whatever an earlier one served.
-	wasCurrent bool
-	// hasNoFloor says that the directory names no checkpoint that was served.
-	hasNoFloor bool
+	// isStarting says that this run has not yet been current. Its directory may be new or old, so an earlier run may have
+	// served possible, which the witnesses have signed and the mirrors have not ruled out.
+	isStarting bool
+	possible   checkpoint.Number
 	// openEpoch, unless zero, is the epoch that a quorum of witnesses has since shown to be the newest, with no fence.
 	openEpoch uint64
 	// No fully cosigned checkpoint was later than witnessed at witnessedAt, as a quorum of witnesses showed.
@@ -128,11 +125,6 @@ func newUpstreams(cfg Config, opened *trust.Chain, web *http.Client, cosigners *
 		u.lead = opened
 	}
 	return u
-}
-
-// resumeFrom gives the floor that the directory has, or zero. Call it before any task starts.
-func (u *upstreams) resumeFrom(shown checkpoint.Number) {
-	u.shown, u.hasNoFloor = shown, shown == checkpoint.Number{}
 }
 
 // feeds needs u.mu.
