@@ -125,11 +125,11 @@ func (u *upstreams) noteCurrent() {
 	u.isStarting = false
 }
 
-// mayGoBack reports whether an earlier run may have served a later checkpoint than any upstream has shown.
+// mayGoBack reports whether an earlier run may have served a later checkpoint than its floor, and than any upstream has shown.
 func (u *upstreams) mayGoBack() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.isStarting && u.best.number.Less(u.possible)
+	return u.isStarting && u.best.number.Less(u.possible) && u.floor.Less(u.possible)
 }
 
 var errRefused = errors.New("too many witnesses refuse for a quorum to answer")

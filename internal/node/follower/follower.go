@@ -68,9 +68,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	cfg.Logger.Info("starting", "entries_held", a.Log.Size())
 	disk := newStore(a, cfg.Logger)
 	up := newUpstreams(cfg, a.Chain(), web, cosigners)
-	up.isStarting = true
 	index := logindex.New(cfg.Dir, a.Log.Local())
 	shown := disk.loadShown()
+	up.isStarting, up.floor = true, shown.number
 	readers := &backend{LogReader: server.LogReader{Log: a.Log}, upstreams: up, floor: shown.number, feeds: cfg.Feeds, log: cfg.Logger}
 	notes := chronicle.Open(filepath.Join(cfg.Dir, chronicleDir), readers, cfg.Logger)
 	c := &checker{chronicle: notes, archive: a, upstreams: up, disk: disk, index: index, readers: readers, shown: shown, log: cfg.Logger}

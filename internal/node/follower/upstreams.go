@@ -95,9 +95,9 @@ type upstreams struct {
 	saved    checkpoint.Number
 	surveyed bool
 	// isStarting says that this run has not yet been current. Its directory may be new or old, so an earlier run may have
-	// served possible, which the witnesses have signed and the mirrors have not ruled out.
-	isStarting bool
-	possible   checkpoint.Number
+	// served possible, which the witnesses have signed and the mirrors have not ruled out. floor is what the directory shows it served.
+	isStarting      bool
+	possible, floor checkpoint.Number
 	// openEpoch, unless zero, is the epoch that a quorum of witnesses has since shown to be the newest, with no fence.
 	openEpoch uint64
 	// No fully cosigned checkpoint was later than witnessed at witnessedAt, as a quorum of witnesses showed.
