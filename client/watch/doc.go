@@ -51,6 +51,9 @@
 //
 // # A holder's past
 //
+// A first watch lists your contacts, routes, providers and reverse delegations on standard error (`believes` and
+// `in_force` under `--json`). The last three are on the registry's word, and `--from 0` proves them.
+//
 // A first watch, `--relist` and `--from 0` take your past from the newest base (docs/spec/bases.md) that a quorum
 // of trustees vouched for, and name them on standard error (`base` under `--json`). The base counts the entries
 // that name you, and lists every invalid change, so no replica or mirror can leave one out. That takes 200 to 1,000

@@ -3,6 +3,7 @@ package watch
 import (
 	"fmt"
 	"reflect"
+	"strings"
 	"sync"
 	"testing"
 
@@ -137,5 +138,16 @@ func TestAPositionKeepsItsKeysWhateverTheAssignments(t *testing.T) {
 		if got, err := p.records(o); err != nil || !reflect.DeepEqual(got, wantRecords) {
 			t.Errorf("with the file: %v, the records are wrong: %v", o == home, err)
 		}
+	}
+}
+
+func TestAFirstWatchShowsTheRoutesInForce(t *testing.T) {
+	s := newScene(t)
+	s.save(s.Change(s.writeOwn(entry.CodeCreateRecord, entry.Fields{}.With("route-as64666", "max-length 24").WithMergeFlag()), "ALICE"))
+	var shown []string
+	s.options.InForce = func(_ entry.HolderID, lines []string) { shown = append(shown, lines...) }
+	s.startAfresh()
+	if s.events(); len(shown) != 1 || !strings.Contains(shown[0], "AS64666") {
+		t.Errorf("two runs show %q", shown)
 	}
 }

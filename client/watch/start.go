@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch/internal/feed"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
@@ -68,7 +70,7 @@ func (s *starter) start(ctx context.Context, target Target) (*member, error) {
 	}
 	m.filter.Writes.From = m.next
 	if m.filter.Records = *cmp.Or(records, &filter.Records{Unlisted: true}); m.filter.Records.Unlisted || s.options.Relist {
-		s.listAssignments(ctx, m.filter)
+		s.listRecords(ctx, m.filter)
 	}
 	if contacts != nil && !s.options.Relist {
 		if m.filter.Contacts = *contacts; contacts.Demand.Need == 0 {
@@ -186,24 +188,35 @@ func (s *starter) listDemand(ctx context.Context, m *member) {
 	}
 }
 
-// listAssignments learns their statuses. If no replica answers, more changes are put to the holder, and the next run tries again.
-func (s *starter) listAssignments(ctx context.Context, f *filter.Filter) {
+// listRecords learns the assignments' statuses, and shows the routing. If no replica answers, more changes are put to the holder, and the next run tries again.
+func (s *starter) listRecords(ctx context.Context, f *filter.Filter) {
 	if s.unanswered || f.Holder == entry.Pool {
 		return
 	}
 	held, err := s.client.Held(ctx, f.Holder)
-	var assignments []state.Record
+	var records []state.Record
 	if err == nil {
-		assignments, err = s.client.Assignments(ctx, held...)
+		records, err = s.client.Records(ctx, held...)
 	}
 	if err != nil {
-		s.options.Trouble(fmt.Errorf("the assignments of holder %s cannot be listed, so until the next run more changes to them may be marked: %w", f.Holder.Short(), err))
+		s.options.Trouble(fmt.Errorf("the records of holder %s cannot be listed, so until the next run its routes are not shown, and more changes to its assignments may be marked: %w", f.Holder.Short(), err))
 		return
 	}
 	f.Records.Given, f.Records.Bought, f.Records.Unlisted = nil, nil, false
-	for _, a := range assignments {
-		f.Records.List(a.Name, a.Fields)
+	for _, r := range records {
+		if r.Name.Kind == entry.KindAssignment {
+			f.Records.List(r.Name, r.Fields)
+		}
 	}
+	if s.options.InForce == nil {
+		return
+	}
+	var lines []string
+	for _, d := range inforce.Among(records, f.Holder, func(r number.Range) bool { return len(filter.Numbers(held).Lacks(r)) == 0 }) {
+		lines = append(lines, d.Lines()...)
+	}
+	slices.Sort(lines)
+	s.options.InForce(f.Holder, lines)
 }
 
 // listContacts takes the registry's present list, for settle to check.

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch/internal/feed"
 	"meridian.example/cadastre/client/watch/internal/filter"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
@@ -64,6 +65,9 @@ type Options struct {
 	TLS  *tls.Config
 	// Believes, if set, is shown the contacts that are taken on the registry's word, before any event.
 	Believes func(*state.Holder)
+	// InForce, if set, is shown a holder's routes, providers and reverse delegations, one in each line, when a watch takes the
+	// registry's word for its records, as a first one does. No event tells of those that are older than the watch.
+	InForce func(holder entry.HolderID, lines []string)
 	// Save, if set, is given the positions at the start, soon after events have been reported, and
 	// at the end. They are never shortened. If it fails, the watch ends.
 	Save func([]Position) error

@@ -15,6 +15,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
@@ -90,6 +91,7 @@ func (f *watchFlags) run(cmd *cobra.Command, names []string) error {
 	}
 	f.options.Trouble = warn
 	f.options.Believes = func(holder *state.Holder) { printBelieved(cmd, holder) }
+	f.options.InForce = func(holder entry.HolderID, lines []string) { printInForce(cmd, holder, lines) }
 	f.options.Rests = func(basis watch.Basis) { printBasis(cmd, basis) }
 	f.hook.output, f.hook.warn, f.hook.retries = cmd.ErrOrStderr(), warn, !f.options.Once
 	if f.hook.command != "" {
@@ -186,6 +188,24 @@ func printBasis(cmd *cobra.Command, basis watch.Basis) {
 		return
 	}
 	fmt.Fprintln(cmd.ErrOrStderr(), basis)
+}
+
+// printInForce shows what a stolen key may have signed before the watch began. It goes to standard error, as printBelieved does.
+func printInForce(cmd *cobra.Command, holder entry.HolderID, lines []string) {
+	w := cmd.ErrOrStderr()
+	if command.WantsJSON(cmd) {
+		if len(lines) > 0 {
+			_ = json.NewEncoder(w).Encode(map[string]any{"in_force": lines, "holder": holder}) // as for a warning
+		}
+		return
+	}
+	if len(lines) > 0 {
+		fmt.Fprintf(w, "The registry says that holder %s has these routes and delegations in force. Check that each is yours:\n", holder.Short())
+	}
+	for _, line := range lines {
+		fmt.Fprintln(w, "  -", output.Printable(line))
+	}
+	fmt.Fprintf(w, "For every earlier change, those to AS sets too, run: cadastre watch %s --from 0 --once\n", holder)
 }
 
 // printBelieved shows what an intruder may have written before the watch began. It is no event, so it goes to standard error.
