@@ -28,6 +28,8 @@ type session struct {
 	// alone says that the client has asked for this source alone, and so, as at IRRd, does without other registries'
 	// sets. Listed says that it has asked which there are: bgpq4 without -S then selects them all, which is no choice.
 	alone, listed bool
+	// met has the foreign sets that replies have named as members. Only those may be done without.
+	met map[string]bool
 }
 
 // answer returns the reply to a query. It never repeats the query's text. An error means that what was
@@ -124,9 +126,28 @@ func (s *session) setMembers(x *feeds.Index, argument string) (string, error) {
 		origins, err := s.expand(x, setName(argument))
 		return data(texts(origins)), err
 	}
-	members, err := s.membersIn(x)(setName(argument))
+	// With -L or EXCEPT, bgpq4 walks the sets itself.
+	name := setName(argument)
+	members, err := s.membersIn(x)(name)
+	if !s.met[name] {
+		err = refuseForeign(x, name, err)
+	}
+	for _, member := range members {
+		if s.alone && routes.IsSetName(member) && !x.CouldHaveSet(member) {
+			if len(s.met) == mostMet {
+				return "", fmt.Errorf("the sets on this connection name over %d of other registries, the last of them in %s", mostMet, name)
+			}
+			if s.met == nil {
+				s.met = map[string]bool{}
+			}
+			s.met[strings.Clone(member)] = true
+		}
+	}
 	return data(members), err
 }
+
+// mostMet bounds a connection's memory.
+const mostMet = 100_000
 
 // setName returns a set's name in its one spelling. What is no such name, as that of a route set, is quoted for the log.
 func setName(argument string) string {
@@ -161,13 +182,17 @@ func (s *session) membersIn(x *feeds.Index) func(string) ([]string, error) {
 	}
 }
 
-// expand refuses a foreign set that is itself asked for even if this source stands alone, since its filter would be empty.
 func (s *session) expand(x *feeds.Index, name string) ([]routes.ASN, error) {
 	origins, err := expand(s.membersIn(x), name)
+	return origins, refuseForeign(x, name, err)
+}
+
+// refuseForeign refuses a foreign set that is itself asked for even if this source stands alone, since its filter would be empty.
+func refuseForeign(x *feeds.Index, name string, err error) error {
 	if errors.Is(err, state.ErrNoSet) && !x.CouldHaveSet(name) {
-		return nil, fmt.Errorf("this registry has no set %s", name)
+		return fmt.Errorf("this registry has no set %s", name)
 	}
-	return origins, err
+	return err
 }
 
 // mostExpanded bounds the members that one query reads, repeats included. The Internet has under 200,000 AS numbers.

@@ -157,3 +157,10 @@ func TestACustomersForeignSetStopsNoFilterThatAsksForThisSourceAlone(t *testing.
 		"-L 5 AS64496:AS-ALL": false, "T::AS64496:AS-ALL": false, "-S T AS-ELSEWHERE": false, "-S T RS-ROUTES": false,
 	})
 }
+
+func TestAForeignSetGetsNoEmptyFilterWhenBgpq4WalksTheSetsItself(t *testing.T) {
+	wantFilters(t, withTwoSets(t), map[string]bool{
+		"-S T -L 10 AS-ELSEWHERE": false, "-S T AS-ELSEWHERE EXCEPT AS64999": false, "-S T -L 10 AS64496:AS-OWN AS-ELSEWHERE": false,
+		"-S T AS64496:AS-ALL EXCEPT AS64999": true,
+	})
+}
