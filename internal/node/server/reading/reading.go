@@ -24,7 +24,7 @@ import (
 
 // Wording is the first byte of an answer's proof. It must rise whenever a request gets other
 // text or takes other queries, since a verifier writes the answer again. Only the newest is written.
-const Wording = 13
+const Wording = 14
 
 // headVersion is the first byte of a packed [Head].
 // With alarmedHeadVersion, an index of 8 bytes and then such a head follow.

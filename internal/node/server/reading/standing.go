@@ -22,6 +22,9 @@ func Departed(h *state.Holder) (registry, rdap string) {
 		return "", ""
 	}
 	registry, rdap = fields.StandsFor(h.Handle, h.Fields[fields.OtherRegistry]), h.Fields[fields.OtherRDAP]
+	if registry == fields.OldDatabase { // which is no registry, and gets no numbers
+		return "", ""
+	}
 	if registry == "" || !fields.Valid(fields.OtherRDAP, rdap) {
 		return registry, ""
 	}

@@ -8,6 +8,13 @@ import (
 	"meridian.example/cadastre/state"
 )
 
+func TestNothingHasLeftForTheOldDatabase(t *testing.T) {
+	keeper := &state.Holder{ID: entry.HolderID{1}, Handle: fields.OldDatabaseHandle, Fields: map[string]string{fields.OtherRegistry: fields.OldDatabase}}
+	if registry, _ := Departed(keeper); registry != "" {
+		t.Errorf("its numbers have left for %q", registry)
+	}
+}
+
 func TestOnlyAHandleThatTheRegistrarApprovedSendsReadersElsewhere(t *testing.T) {
 	written := map[string]string{fields.OtherRegistry: "arin", fields.OtherRDAP: "https://rdap.example/"}
 	for handle, want := range map[string][2]string{"MEMBER": {}, "OTHER-REGISTRY-ARIN": {"arin", "https://rdap.example"}} {

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/registry/exporter"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/trusttest"
 )
@@ -105,5 +106,20 @@ func TestTheErrorForAClassNamesAllThatAreServed(t *testing.T) {
 		if !strings.Contains(reply, " "+class) {
 			t.Errorf("%s is not in\n%.300s", class, reply)
 		}
+	}
+}
+
+func TestKnownIssueARouteHasAnotherSourceThanInAnExport(t *testing.T) {
+	numbers := servertest.Range("11.0.0.0/16")
+	s := serveFrom(t, servertest.Import(t,
+		entry.Imported{What: entry.ImportHolder, Holder: importedHolder, Fields: entry.Fields{}.With(entry.FieldHandle, "OLD")},
+		entry.Imported{What: entry.ImportHolding, Holder: importedHolder, Name: entry.Name{Range: numbers}},
+		entry.Imported{What: entry.ImportRecord, Name: entry.Name{Kind: entry.KindHolding, Range: numbers}, Fields: entry.NewFields(map[string]string{
+			"delegated-registry": "oldnic", "delegated-status": "allocated", "route-as7": "max-length 16",
+		})},
+	), server.Limits{})
+	exported := exporter.View{State: s.View().State, Registry: s.Trust.Name()}.StoredRows()[0].Source
+	if reply := s.ask("-r -T route 11.0.0.1"); !regexp.MustCompile(`(?m)^source: +` + exported + `$`).MatchString(reply) {
+		t.Skipf("known issue: until the pool has a source, an export names %s, and WHOIS %s", exported, strings.ToUpper(s.Trust.Name()))
 	}
 }

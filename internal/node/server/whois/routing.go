@@ -66,9 +66,11 @@ func (q *query) wantsImportedSet() bool {
 	return q.importedSet != "" && q.wantsRouting("as-set") && !q.brief
 }
 
-// routing prints the routes, domains and sets that cover the numbers which were asked for.
+// routing prints the routes, domains and sets that cover the numbers which were asked for. They come
+// the most specific first. Without -L, only the most specific routes are printed, and likewise one domain.
 func (p *printer) routing(all []routes.Data) {
 	var zones []string
+	closest := map[string]number.Range{} // by class
 	for _, d := range all {
 		if p.brief {
 			continue
@@ -86,6 +88,10 @@ func (p *printer) routing(all []routes.Data) {
 			if !p.isInScope(o.Numbers) { // a zone can be smaller than its prefix
 				continue
 			}
+			if first, isFound := closest[o.Class]; isFound && first != o.Numbers && p.scope != 'L' {
+				continue
+			}
+			closest[o.Class] = o.Numbers
 			if o.Class == "domain" { // the most specific prefix has the zone
 				zones = append(zones, o.Key)
 			}
