@@ -27,6 +27,9 @@ func (p Pending) KeepBatch(changes []*entry.Change) (*Batch, error) {
 	return b, b.Replace(changes)
 }
 
+// Path returns the note's file.
+func (b *Batch) Path() string { return b.path }
+
 // Replace leaves only these changes in the note. With none, the note goes.
 func (b *Batch) Replace(changes []*entry.Change) error {
 	b.Changes = changes

@@ -113,6 +113,14 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	if err != nil {
 		return err
 	}
+	c, err := f.Open(cmd)
+	if err != nil {
+		return err
+	}
+	notes, err := c.Pending().Batches() // before the state, so that a change which is saved in between shows in one or the other
+	if err != nil {
+		return err
+	}
 	dump, view, err := f.readBoth(cmd, files, answers)
 	if err != nil {
 		return err
@@ -128,10 +136,7 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	if err != nil {
 		return err
 	}
-	c, err := f.Open(cmd)
-	if err != nil {
-		return err
-	}
+	late := plan.FindLate(notes, view.State, view.Checkpoint.Size, keys[0].Public(), time.Now())
 	if len(plan.Steps) > 0 {
 		status := c.Status(cmd.Context())
 		plan.Heed(holds.List{Pause: status.Paused, Holds: status.Holds}, keys, time.Time{}) // the replica has left out those that have ended
@@ -139,8 +144,14 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	r := newReconciliation(view.Checkpoint, plan, f.dryRun)
 	r.NotKept = dump.Report.Lost
 	err = plan.Check(f.files)
+	if err == nil && !f.dryRun {
+		err = late.ForgetSettled()
+	}
 	if err == nil && !f.dryRun && len(plan.Steps) > 0 {
 		err = r.send(cmd, c, plan, keys)
+	}
+	if unsettled := late.Err(); err == nil && unsettled != nil {
+		err = differenceError{unsettled, output.StatusUnknown}
 	}
 	if err == nil {
 		err = r.leftOver()
@@ -237,11 +248,11 @@ func newReconciliation(at checkpoint.Number, plan *reconcile.Plan, dryRun bool) 
 }
 
 func (r *reconciliation) send(cmd *cobra.Command, c *client.Client, plan *reconcile.Plan, keys []*sig.PrivateKey) error {
-	sent, err := plan.Send(cmd.Context(), c, keys)
+	sent, err := plan.Send(cmd.Context(), reconcile.Noting{Client: c}, keys)
 	r.Saved, r.Refused, r.Waits = sent.Saved, append(r.Refused, sent.Refused...), append(r.Waits, sent.Waiting...)
 	r.Waiting = len(r.Waits)
 	if errors.Is(err, reconcile.ErrInterrupted) {
-		return writeError{err}
+		return differenceError{err, output.StatusUnknown}
 	}
 	return err
 }

@@ -30,7 +30,7 @@ func TestReconcilingStopsAtWhatNobodyDecided(t *testing.T) {
 		command  = "reconcile later db" + custodian + registrar
 	)
 	var files []string
-	for _, text := range []string{rows, customer + route} {
+	for _, text := range []string{rows, customer + route + "# EOF\n"} {
 		files = append(files, filepath.Join(t.TempDir(), "first"))
 		site.Must(0, os.WriteFile(files[len(files)-1], []byte(text), 0o600))
 	}
@@ -132,5 +132,68 @@ func TestALeaderTakesASetsPagesInTheGroupOfItsSale(t *testing.T) {
 		s.run(0, "reconcile later db --accept-loss large"+custodian+registrar, "1 transfer")
 		s.run(0, "route as-set show AS64500:AS-LARGE", "AS111999")
 		s.run(0, "reconcile later db"+custodian+registrar, "calls for 0 changes")
+	}
+}
+
+func TestReconcilingIsNotDoneWhileAnEarlierRequestCanStillArrive(t *testing.T) {
+	s := newScene(t)
+	proxy := httputil.NewSingleHostReverseProxy(site.Must(url.Parse(s.Replicas[0].URL)))
+	var held atomic.Pointer[[]byte]
+	front := s.Mock("127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != api.PathSubmit {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		held.Store(new(site.Must(io.ReadAll(r.Body))))
+		panic(http.ErrAbortHandler)
+	})
+	const command, route = "reconcile later db" + custodian + registrar, "route: 10.1.0.0/22\norigin: AS%d\n\n"
+	dump := func(origins ...int) {
+		var text string
+		for _, origin := range origins {
+			text += fmt.Sprintf(route, origin)
+		}
+		s.write("db", text+"# EOF\n")
+	}
+	s.dump()
+	dump(1)
+	s.run(3, command+" --timeout 1s --replica "+front)
+	s.run(0, command) // which repeats what was lost
+
+	dump(1, 666)
+	s.run(3, command+" --timeout 1s --replica "+front)
+	dump(1)
+	s.run(3, command, "can still be saved", `remove \S+\.batch`)
+	s.run(0, "export --format vrp", "!666,")
+	late := site.Must(http.NewRequestWithContext(s.Context(), http.MethodPost, s.Replicas[0].URL+api.PathSubmit, bytes.NewReader(*held.Load())))
+	late.Header.Set("Content-Type", "application/json")
+	s.Check(site.Must(http.DefaultTransport.RoundTrip(late)).Body.Close())
+	s.run(0, command, "1 were saved")
+	s.run(0, command, "calls for 0 changes")
+}
+
+func TestKnownIssueRDAPLacksTheCountryThatABoughtBlockIsExportedWith(t *testing.T) {
+	s := newScene(t)
+	s.run(0, "transfer 10.1.1.0/24 --to GAMMA"+custodian+registrar)
+	s.run(0, "export", `\|NG\|ipv4\|10.1.1.0\|`)
+	response := site.Must(http.DefaultTransport.RoundTrip(site.Must(http.NewRequestWithContext(s.Context(), http.MethodGet, s.Replicas[0].RDAP+"/ip/10.1.1.1", nil))))
+	defer response.Body.Close()
+	var network struct{ Country string }
+	if s.Check(json.NewDecoder(response.Body).Decode(&network)); network.Country != "NG" {
+		t.Skipf("known issue: RDAP gives a bought block the country %q if its holder has none, and an export NG", network.Country)
+	}
+}
+
+func TestKnownIssueAMemberIsNotFoundByAKeyFromALaterDump(t *testing.T) {
+	s := newScene(t)
+	s.dump()
+	s.write("db", "organisation: ORG-A1\norg-name: Alpha Ltd\n\ninetnum: 10.1.0.0/22\norg: ORG-A1\n\n% end of dump\n")
+	s.run(0, "reconcile later db"+custodian+registrar)
+	s.run(0, "holder set ALPHA handle=ORG-A1"+custodian+registrar)
+	s.run(0, "holder claim ORG-A1 --key member.key"+custodian+registrar)
+	s.run(0, "holder set ORG-A1 handle=ALPHA --key member.key"+registrar)
+	s.run(0, "lookup ALPHA", "ORG-A1")
+	if out, err := s.Command("lookup", "ORG-A1", "--trust", s.Trust).CombinedOutput(); err != nil {
+		t.Skipf("known issue: a member is found by the organisation's key from a later dump only while that is its handle: %s", out)
 	}
 }

@@ -34,7 +34,7 @@ func TestWrite(t *testing.T) {
 	set, work := must(filepath.Abs(filepath.Join("testdata", *write))), t.TempDir()
 	check(t, os.Mkdir(set, 0o755))
 	for name, text := range map[string]string{
-		"delegated": delegated, "dump": "as-set: AS-IMPORTED\nowner-as: AS64496\nmembers: AS64500\n", "details": "to be erased", "contract": contract,
+		"delegated": delegated, "dump": "as-set: AS-IMPORTED\nowner-as: AS64496\nmembers: AS64500\n# EOF\n", "details": "to be erased", "contract": contract,
 	} {
 		check(t, os.WriteFile(filepath.Join(work, name), []byte(text), 0o644))
 	}

@@ -67,7 +67,7 @@ func newSceneUnder(t *testing.T, version uint32) *scene {
 	for n := range 10_000 {
 		file = fmt.Appendf(file, "members: AS%d\n", 60_000+n)
 	}
-	if err := os.WriteFile(s.path("dump"), file, 0o600); err != nil {
+	if err := os.WriteFile(s.path("dump"), append(file, "# EOF\n"...), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	imported := s.path("dump")

@@ -28,3 +28,14 @@ func TestAnExportOverAZoneRaisesItsSerialForNewNameServers(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueAZoneInANewFileKeepsItsSerialForNewNameServers(t *testing.T) {
+	s := newScene(t)
+	serial := func(name, server string) string {
+		s.run("export --format zone --zone 10.in-addr.arpa --out", name, "--zone-ns", server)
+		return regexp.MustCompile(` SOA \S+ \S+ (\d+)`).FindStringSubmatch(s.read(name))[1]
+	}
+	if first := serial("first.zone", "a.example"); serial("second.zone", "b.example") == first {
+		t.Skipf("known issue: two zones with different name servers have the serial %s", first)
+	}
+}

@@ -33,7 +33,7 @@
 //   - A row's id: The holder's handle. If that is shared or is no valid id, as for the pool, the first 32 digits
 //     of its identity.
 //   - Its country and date: After a transfer, the holder's country and the transfer's date. A holder with no
-//     `country` has that of its imported rows, if they agree. What is not known is `ZZ` or `00000000`.
+//     `country` has that of its founding rows, if they agree. What is not known is `ZZ` or `00000000`.
 //   - Its registry and extensions: The imported ones, or the registry's own
 //
 // RPSL objects are in UTF-8, with full keys and their attributes in a standard order.

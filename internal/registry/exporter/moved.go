@@ -136,12 +136,13 @@ func (t *table) receiversCountry(r row) string {
 	return ""
 }
 
-// findCountries gives each holder its own country, or else the one that all of its imported rows have.
+// findCountries gives each holder its own country, or else the one that all of its imported rows had
+// at the founding. What has become of those since must not change the numbers that it has bought, or its past transfers.
 func (t *table) findCountries(s *state.State) {
 	t.countries = map[entry.HolderID]string{}
-	for _, r := range t.rows {
-		code := rpsl.Country(r.fields.Get(rpsl.FieldCountry))
-		if code == "" || !fields.Valid("country", code) || t.hasMoved(r) {
+	for _, r := range t.founding.rows {
+		code := rpsl.Country(r.country)
+		if code == "" || !fields.Valid("country", code) {
 			continue
 		}
 		if known, ok := t.countries[r.holder]; ok && known != code {

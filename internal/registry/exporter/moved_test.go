@@ -94,3 +94,15 @@ func TestAnAssignmentsOldFieldUnderARoutingNameIsExportedAsARemark(t *testing.T)
 		t.Errorf("got\n%s", dump)
 	}
 }
+
+func TestASaleOfOtherNumbersChangesNoBoughtBlocksCountry(t *testing.T) {
+	r := newRegistry(t, saved(t, "2|example|1|2|||+0000\nexample|KE|ipv4|10.0.0.0|512|20200101|allocated|310248\nexample|UG|ipv4|10.3.0.0|256|20200101|allocated|F36B9F4B\n")...)
+	r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse("10.0.1.0/24")}, "alice", "bob")
+	r.do(&entry.Transfer{From: r.bob, To: r.alice, Range: parse("10.3.0.0/24")}, "alice", "bob")
+	if rows := r.export("delegated", everything); !strings.Contains(rows, "|UG|ipv4|10.0.1.0|") {
+		t.Errorf("the rows are\n%s", rows)
+	}
+	if log := r.export("transfers", everything); strings.Count(log, `"country_code": "UG"`) != 2 {
+		t.Errorf("the transfer log is\n%s", log)
+	}
+}

@@ -32,7 +32,7 @@ func TestARowOfSeveralASNumbersIsExportedAsTheObjectsThatCameIn(t *testing.T) {
 		"aut-num: AS64500\nas-name: A\nsource: EXAMPLE\n\naut-num: AS64501\nas-name: B\nsource: EXAMPLE\n\ninetnum: 10.1.0.0/24\nsource: EXAMPLE\n")
 	r := newRegistry(t, files...)
 	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
-	if must(importer.Options{Publish: sampleLosses.Publish}.Load(saved(t, rows, dump)...)).Report.Manifest != must(importer.Options{}.Load(files...)).Report.Manifest {
+	if must(importer.Options{Publish: sampleLosses.Publish}.Load(saved(t, rows, dump)...)).Report.Manifest != must(tolerant(importer.Options{}).Load(files...)).Report.Manifest {
 		t.Errorf("the export imports as another registry:\n%s", dump)
 	}
 }
@@ -81,7 +81,7 @@ func TestARowOfASNumbersWithNoObjectsGainsNoAssignmentsFromItsExport(t *testing.
 		files := saved(t, strings.Replace(twoRows, "ipv4|10.0.0.0|256", "asn|64500|4", 1), dump)
 		r := newRegistry(t, files...)
 		exported := r.export("rpsl", everything)
-		first, second := must(importer.Options{}.Load(files...)).Report, must(importer.Options{}.Load(saved(t, r.export("delegated", everything), exported)...)).Report
+		first, second := must(tolerant(importer.Options{}).Load(files...)).Report, must(importer.Options{}.Load(saved(t, r.export("delegated", everything), exported)...)).Report
 		if second.Records != first.Records || strings.Count(exported, "aut-num:") != 4 {
 			t.Errorf("%d records have become %d:\n%s", first.Records, second.Records, exported)
 		}

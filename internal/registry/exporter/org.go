@@ -41,7 +41,8 @@ type founding struct {
 
 type span struct {
 	number.Range
-	registry string
+	holder            entry.HolderID
+	registry, country string
 }
 
 // ImportedRows returns the holdings of the founding import, in order.
@@ -86,11 +87,11 @@ func (l *Log) readFounding(replayed *replay.Result) (founding, error) {
 				if item.Name.Kind != entry.KindHolding {
 					return f, nil
 				}
-				f.noteRegistry(item)
+				f.noteColumns(item)
 				continue
 			}
 			if item.What == entry.ImportHolding {
-				f.rows = append(f.rows, span{Range: item.Name.Range})
+				f.rows = append(f.rows, span{Range: item.Name.Range, holder: item.Holder})
 			}
 			for name, value := range item.Fields.All() {
 				if name == entry.FieldHandle || name == rpsl.FieldOrganisation {
@@ -102,13 +103,16 @@ func (l *Log) readFounding(replayed *replay.Result) (founding, error) {
 	return f, nil
 }
 
-// noteRegistry gives the rows that an imported record describes its registry.
-func (f founding) noteRegistry(record entry.Imported) {
+// noteColumns gives the rows that an imported record describes its registry and its country.
+func (f founding) noteColumns(record entry.Imported) {
+	rows := spans.Overlapping(f.rows, record.Name.Range)
 	for name, value := range record.Fields.All() {
-		if name == rpsl.FieldRegistry {
-			rows := spans.Overlapping(f.rows, record.Name.Range)
-			for i := range rows {
+		for i := range rows {
+			switch name {
+			case rpsl.FieldRegistry:
 				rows[i].registry = value
+			case rpsl.FieldCountry:
+				rows[i].country = value
 			}
 		}
 	}

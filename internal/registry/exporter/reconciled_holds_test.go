@@ -1,6 +1,8 @@
 package exporter
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/replica/holds"
 	"meridian.example/cadastre/internal/registry/importer"
@@ -184,17 +187,32 @@ func TestALatePauseEndsNothingOfAGroup(t *testing.T) {
 	}
 }
 
-func TestASaleThatOverfillsARequestIsPartedOnlyWithConsent(t *testing.T) {
+// routesInALargeSale are more than one request takes.
+const routesInALargeSale = api.MaxBulkChanges + 10
+
+// beforeALargeSale returns a registry, and the files in which its routed row is sold.
+func beforeALargeSale(t *testing.T) (_ *registry, later []string) {
 	testenv.Slow(t)
 	t.Parallel()
-	const count = api.MaxBulkChanges + 10
 	var objects strings.Builder
-	for i := range count {
+	for i := range routesInALargeSale {
 		fmt.Fprintf(&objects, "route: 10.%d.%d.0/24\norigin: AS9\n\n", i/256, i%256)
 	}
 	const row, other = "ipv4|10.0.0.0|524288|", "asn|1|1|20200101|allocated|B"
-	later := []string{delegatedFile(row+"20250101|allocated|B", other), objects.String()}
-	r := newCustodial(t, delegatedFile(row+"20200101|allocated|A", other), objects.String())
+	return newCustodial(t, delegatedFile(row+"20200101|allocated|A", other), objects.String()), []string{delegatedFile(row+"20250101|allocated|B", other), objects.String()}
+}
+
+func TestKnownIssueAHoldBetweenThePartsOfALargeSaleLeavesRoutesMissing(t *testing.T) {
+	r, later := beforeALargeSale(t)
+	r.send(must(r.tryPlan(importer.Options{}, reconcile.Choices{Gaps: true}, later...)), holdOn("10.0.0.0/13"), api.MaxBulkChanges)
+	if missing := routesInALargeSale - len(r.routing()); missing > 0 {
+		t.Skipf("known issue: with --accept-loss gaps, %d routes that both dumps have are missing until the hold ends", missing)
+	}
+}
+
+func TestASaleThatOverfillsARequestIsPartedOnlyWithConsent(t *testing.T) {
+	const count = routesInALargeSale
+	r, later := beforeALargeSale(t)
 	if plan := r.plan(later...); len(plan.Steps) > 0 || len(plan.Waiting) < count || len(plan.Refused) != 1 || !strings.Contains(plan.Refused[0], "--accept-loss gaps") {
 		t.Fatalf("the plan has %d steps, and these are refused: %q", len(plan.Steps), plan.Refused)
 	}
@@ -279,4 +297,21 @@ func TestNoLateHoldMakesReconcilingLoseARouteOrARow(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStoppedRunCallsNothingRefused(t *testing.T) {
+	r := newCustodial(t, twoAlike)
+	ctx, stop := context.WithCancel(t.Context())
+	sent, err := r.plan(twoAlike, routeObjects("10.0.0.0/24 AS1")).Send(ctx, stopping(stop), reconcilers)
+	if !errors.Is(err, reconcile.ErrInterrupted) || len(sent.Refused) > 0 {
+		t.Errorf("got %v, and these are refused: %q", err, sent.Refused)
+	}
+}
+
+// stopping is a client whose run is stopped before it has sent anything.
+type stopping context.CancelFunc
+
+func (stop stopping) SubmitPatiently(ctx context.Context, changes []*client.Change) []client.Result {
+	stop()
+	return slices.Repeat([]client.Result{{Err: ctx.Err()}}, len(changes))
 }

@@ -22,6 +22,8 @@ type charset struct {
 	mixed bool
 	// singleByte says that each byte is a character.
 	singleByte bool
+	// escapes says that the set has only seven bits, so each of its lines is also UTF-8. An escape sequence then tells them apart.
+	escapes bool
 }
 
 // parseCharset reads the value of --charset: a name, or "utf-8," and a name.
@@ -46,6 +48,7 @@ func parseCharset(text string) (c charset, err error) {
 		default:
 			c.name, c.decoder = name, set.NewDecoder()
 			_, c.singleByte = set.(*charmap.Charmap)
+			c.escapes = name == "iso-2022-jp"
 		}
 	}
 	return c, nil
@@ -61,7 +64,7 @@ func (l *loader) decodeLine(in *lines) error {
 		return fmt.Errorf("%s: %.60q is not UTF-8; give the file's character set, as in --charset windows-1251, or --charset utf-8,windows-1252 if only some lines are in it", in.at, in.text)
 	}
 	unreadable := false
-	if c.decoder != nil && (!isUTF8 || !c.mixed) {
+	if c.decoder != nil && (!isUTF8 || !c.mixed || c.escapes && isASCII(in.text) && bytes.IndexByte(in.text, escape) >= 0) {
 		raw := in.text
 		in.text, _ = c.decoder.Bytes(raw) // it replaces, and never fails
 		unreadable = bytes.ContainsRune(in.text, utf8.RuneError)
@@ -87,6 +90,8 @@ func (l *loader) decodeLine(in *lines) error {
 	}
 	return nil
 }
+
+const escape = 0x1b
 
 // isControl is false for a tab, which is one of RPSL's blanks.
 func isControl(r rune) bool { return r < ' ' && r != '\t' || r == 0x7f }

@@ -56,3 +56,8 @@ func TestAFileThatMixesCharacterSetsNeedsBothNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestASetOfSevenBitsIsDecodedBesideUTF8(t *testing.T) {
+	items, _ := contentsWith(t, Options{Charset: "utf-8,iso-2022-jp"}, alpha+"descr: Réseau\ndescr: "+encoded(t, "iso-2022-jp", "例示")+"\n")
+	expect(t, items, map[string]string{"holding 10.0.0.0/16": `descr="Réseau\n例示", org="ALPHA"`})
+}

@@ -35,9 +35,6 @@ func (l *loader) readComment(in *lines) {
 // otherEndMark ends the dumps of some other programs.
 const otherEndMark = "# EOF"
 
-// shortDump is the most objects of a file that a person wrote, or can read to its end.
-const shortDump = 100
-
 // checkEnd asks about a dump that does not show where it ends, since only its producer knows whether that is all.
 // A later dump can be followed by a whole one, so it is asked about only if the registry would lose an object.
 func (l *loader) checkEnd(in *lines, objects int, last *paragraph) {
@@ -45,7 +42,7 @@ func (l *loader) checkEnd(in *lines, objects int, last *paragraph) {
 		return
 	}
 	l.mayBeCut = true
-	if objects > shortDump && l.options.Stored == nil {
+	if l.options.Stored == nil {
 		l.lose(LossUnmarkedEnd, last.at, Note, "the dump stops after this object, the last of %d, and has no end mark, so it may have been cut", objects)
 	}
 }

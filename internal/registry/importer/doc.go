@@ -90,7 +90,7 @@
 //   - A comment such as `%ERROR:201: ...`: Needs `--accept-loss incomplete-dump`
 //   - Held rows with no object, when the dumps have objects for 10 or more others: Needs `--accept-loss
 //     incomplete-dump`. With fewer, it is a note.
-//   - A dump of over 100 objects whose last line is not `# EOF`, `EOF` or `% end of dump`: Needs `--accept-loss
+//   - A dump whose last line is not `# EOF`, `EOF` or `% end of dump`: Needs `--accept-loss
 //     unmarked-end`. RPSL has no count, so a dump that was cut between two objects is well formed: compare its
 //     checksum with the producer's.
 //

@@ -34,7 +34,18 @@ func load(t *testing.T, texts ...string) (*Result, error) {
 // sampleLosses accepts the orphan, the maintainer and the address in testdata/dump.db.
 var sampleLosses = Options{AcceptLoss: []string{LossOrphans, "mntner"}, Publish: []string{"address"}}
 
+// loadWith gives each plain dump that ends with a whole line its end mark.
 func loadWith(t *testing.T, o Options, texts ...string) (*Result, error) {
+	texts = slices.Clone(texts)
+	for i, text := range texts {
+		if strings.HasSuffix(text, "\n") && strings.Contains(text, ": ") && !strings.Contains(text, "|example|") && !strings.Contains(text, "|ipv4|") {
+			texts[i] += otherEndMark + "\n"
+		}
+	}
+	return loadAsGiven(t, o, texts...)
+}
+
+func loadAsGiven(t *testing.T, o Options, texts ...string) (*Result, error) {
 	t.Chdir(t.TempDir())
 	var paths []string
 	for i, text := range texts {
@@ -200,7 +211,9 @@ func TestBadFilesAreRefusedWithTheCause(t *testing.T) {
 func TestTruncatedDownloadIsRefused(t *testing.T) {
 	rows, dump := fixture(t, "delegated"), fixture(t, "dump.db")
 	parse := func(texts ...string) error {
-		l := newLoader(sampleLosses)
+		options := sampleLosses
+		options.AcceptLoss = append([]string{LossUnmarkedEnd}, options.AcceptLoss...) // so that the other signs must show a cut
+		l := newLoader(options)
 		for _, text := range texts {
 			if err := l.read(newLines("a", strings.NewReader(text))); err != nil {
 				return err
@@ -218,7 +231,8 @@ func TestTruncatedDownloadIsRefused(t *testing.T) {
 	if cut, whole := parse(unended), parse(unended+"9"); cut == nil || whole != nil {
 		t.Errorf("an id that is cut to another holder's gives %v, and the whole one %v", cut, whole)
 	}
-	// Nothing in a plain dump shows a cut between two objects.
+	// Only its end mark shows a cut between two objects of a plain dump.
+	dump = strings.TrimSuffix(dump, "\n"+otherEndMark+"\n")
 	for end := strings.Index(dump, "mntner"); end < len(dump); end++ {
 		if text := dump[:end]; !strings.HasSuffix(strings.TrimSpace(text), "source: EXAMPLE") && parse(rows, text) == nil {
 			t.Errorf("accepted a dump that ends %q", text[end-30:])

@@ -12,7 +12,6 @@ const route = "\nroute: 10.0.0.0/16\norigin: AS1\n"
 
 func TestNothingIsLostUnlessThatLossIsNamed(t *testing.T) {
 	rows, objects := registry(20)
-	manyRows, many := registry(shortDump + 1)
 	for loss, files := range map[string][]string{
 		LossLongFields:        {alpha + strings.Repeat("remarks: a long story\n", 1000)},
 		LossOrphans:           {alpha + "\ninetnum: 192.0.2.0/24\n"},
@@ -24,7 +23,6 @@ func TestNothingIsLostUnlessThatLossIsNamed(t *testing.T) {
 		LossInvalidRoutes:     {alpha + route + "rpki-ov-state: invalid # says the ROA\n"},
 		LossOtherSource:       {alpha + "source: EXAMPLE\n" + route + "source: EXAMPLE-NONAUTH\n"},
 		LossRoutingAttributes: {alpha + route + "holes: 10.0.9.0/24\n"},
-		LossUnmarkedEnd:       {manyRows, strings.Join(many, "")},
 	} {
 		for accepted := range losses {
 			result, err := loadWith(t, Options{AcceptLoss: []string{accepted}}, files...)
@@ -36,9 +34,20 @@ func TestNothingIsLostUnlessThatLossIsNamed(t *testing.T) {
 			}
 		}
 	}
-	for _, files := range [][]string{{rows, strings.Join(objects, "")}, {manyRows, strings.Join(many, "") + otherEndMark + "\n"}} {
-		if result, err := loadWith(t, Options{}, files...); err != nil || len(result.Report.Lost) > 0 {
-			t.Errorf("a whole dump: %v", err)
+}
+
+func TestADumpOfAnyLengthNeedsItsEndMark(t *testing.T) {
+	for _, count := range []int{1, 50, 150} {
+		rows, objects := registry(count)
+		dump := strings.Join(objects, "")
+		if _, err := loadAsGiven(t, Options{}, rows, dump); err == nil || !strings.Contains(err.Error(), "--accept-loss "+LossUnmarkedEnd) {
+			t.Errorf("%d objects with no mark: got %v", count, err)
+		}
+		if result, err := loadAsGiven(t, Options{AcceptLoss: []string{LossUnmarkedEnd}}, rows, dump); err != nil || len(result.Report.Lost) != 1 {
+			t.Errorf("%d objects, with consent: got %v", count, err)
+		}
+		if result, err := loadAsGiven(t, Options{}, rows, dump+otherEndMark+"\n"); err != nil || len(result.Report.Lost) > 0 {
+			t.Errorf("%d objects and the mark: got %v", count, err)
 		}
 	}
 }

@@ -2,8 +2,9 @@
 // and its pool, agree with a later dump of the database that it was founded from.
 //
 // Each change is tried on a copy of the state by the leader's own rules, so a dry run
-// is exact. Nothing is remembered between runs: whatever an interrupted one left
-// undone is still a difference.
+// is exact. Whatever an interrupted run left undone is still a difference. Its last request
+// may yet arrive, so the client's memory has a note of it. A later run never sends that again,
+// and exits 3 while the rules would admit a noted change that its own dump does not call for.
 //
 // # What a difference becomes
 //

@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// ErrInterrupted comes with the error of a change that was neither refused nor plainly saved.
+// ErrInterrupted comes with the error of a change that was neither refused nor plainly saved, as when the run is stopped.
 var ErrInterrupted = errors.New("run the command again, and it goes on from whatever was saved")
 
 // A Submitter is the part of a client.Client that sends changes.
@@ -65,6 +65,9 @@ func (s *sender) submitInParts(ctx context.Context, g group) error {
 
 // submit sends groups that fit one request.
 func (s *sender) submit(ctx context.Context, groups []group) (err error) {
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInterrupted, err)
+	}
 	var changes []*client.Change
 	isPage := map[*client.Change]bool{}
 	for n, g := range groups {
@@ -86,7 +89,7 @@ func (s *sender) submit(ctx context.Context, groups []group) (err error) {
 	for i, result := range s.to.SubmitPatiently(ctx, changes) {
 		refusal, isRefused := errors.AsType[*client.RefusedError](result.Err)
 		switch {
-		case result.Err != nil && client.OutcomeOf(result.Err) != api.Refused:
+		case result.Err != nil && (client.OutcomeOf(result.Err) != api.Refused || ctx.Err() != nil):
 			err = fmt.Errorf("%w: %w", ErrInterrupted, result.Err)
 		case result.Err != nil && (!isRefused || refusal.Reason != api.ReasonGroup):
 			s.Refused = append(s.Refused, describeRefusal(changes[i].Op, result.Err))
