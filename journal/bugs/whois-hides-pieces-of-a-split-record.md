@@ -15,6 +15,6 @@ unedited piece between them that hides the customer's assignment there, and WHOI
 
 **Test.** `TestAPieceIsListedThoughItsRecordReachesOutOfTheRange`, `TestEveryObjectInsideARangeIsListedOnce`, `TestListsUnderAHugeRecordComeToAnEnd`.
 
-The ranking is the documented order, which `TestWhoisRanksAPieceByItsRecordAsALookupDoes` holds it to. `-L` shows the piece.
+The ranking is still open: `TestKnownIssueWhoisRanksASmallPieceBehindALargerAssignment`. `TestWhoisRanksAPieceAsALookupDoes` holds WHOIS to the same order as a lookup, whichever that is. `-L` shows the piece.
 
 **An attempt at it.** 465b6bd7 sorted the covering objects by their own size, in the newest wording, and that test passed. It was reverted, since it is worse than the bug. After two edits at the ends of an outer record, an address in a customer's assignment gave the outer record's untouched middle. `TestEditsOfAnOuterRecordDoNotHideACustomersAssignment` shows that. The two cases have the same shape, a piece inside a larger assignment. To go by which was written last was not tried: any later edit of either record would turn the answer round.
