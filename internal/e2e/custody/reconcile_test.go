@@ -167,7 +167,9 @@ func TestReconcilingIsNotDoneWhileAnEarlierRequestCanStillArrive(t *testing.T) {
 	s.run(0, "export --format vrp", "!666,")
 	late := site.Must(http.NewRequestWithContext(s.Context(), http.MethodPost, s.Replicas[0].URL+api.PathSubmit, bytes.NewReader(*held.Load())))
 	late.Header.Set("Content-Type", "application/json")
-	s.Check(site.Must(http.DefaultTransport.RoundTrip(late)).Body.Close())
+	response, err := http.DefaultTransport.RoundTrip(late)
+	s.Check(err)
+	s.Check(response.Body.Close())
 	s.run(0, command, "1 were saved")
 	s.run(0, command, "calls for 0 changes")
 }
@@ -176,7 +178,8 @@ func TestKnownIssueRDAPLacksTheCountryThatABoughtBlockIsExportedWith(t *testing.
 	s := newScene(t)
 	s.run(0, "transfer 10.1.1.0/24 --to GAMMA"+custodian+registrar)
 	s.run(0, "export", `\|NG\|ipv4\|10.1.1.0\|`)
-	response := site.Must(http.DefaultTransport.RoundTrip(site.Must(http.NewRequestWithContext(s.Context(), http.MethodGet, s.Replicas[0].RDAP+"/ip/10.1.1.1", nil))))
+	response, err := http.DefaultTransport.RoundTrip(site.Must(http.NewRequestWithContext(s.Context(), http.MethodGet, s.Replicas[0].RDAP+"/ip/10.1.1.1", nil)))
+	s.Check(err)
 	defer response.Body.Close()
 	var network struct{ Country string }
 	if s.Check(json.NewDecoder(response.Body).Decode(&network)); network.Country != "NG" {
