@@ -9,14 +9,20 @@ Five testers' scripts ended with a theft or an unapproved sale certified, though
 | Question | Answered by |
 |---|---|
 | What does this run ask for? | `recovery.plan`, which is fixed before the first step. `intent.json` says whether the flag gave the decision on irregular changes. |
-| Was a decision taken back? | `tried-ruling.json`, which has each file's last version. Only an edit of that file, or `{}`, takes a decision back. |
+| Was a decision taken back? | `tried-ruling.json`, which has each decision that was tried. Only a person takes one back, by its name. |
 | Did a void do what was asked? | The replay under the amended ruling, in `CheckVoids`. |
 | Is a change within some times? | Its whole period, and not a search's span. |
 | Is this file the last incident's? | The certified rulings, in `CheckIsNew`. |
 
-A file that has the same name counts as edited if it keeps any decision, or has other items in each list that it had, apart from what it reverses by name. So a mistyped key can be replaced, and a theft deleted, but `{"keep": [20]}` cannot be written over a theft. One case remains that no program can tell from a correction: a file with one theft, written over by a file with another.
+A decision is taken back by `--take-back NAME`, by a step of `rule` that names it, or by the opposite `--irregular`. A file's path and likeness count for nothing. `Draft.Loses` says what is gone or weaker: a theft, a later start, an exception that is new or gone, a void, a keep, a narrower stretch. An earlier start is no loss, unless the later one was a postponement. What was taken back is remembered, so that a stale copy cannot bring it back. `audit` and `rule` warn, since they decide nothing, and `recover` refuses. A list of over 20 has one name, which is its hash.
 
 Both notes only gained optional fields, which earlier releases ignore.
+
+## The first fix guessed
+
+It (93cea305) took a file at the same path for an edit if it kept any decision, or had other items in the same lists (`Draft.MayBeEditOf`), and took an empty ruling for a withdrawal of everything. Within the hour a tester had five more thefts or unapproved sales certified, and one honest sale undone: by a moved file, two stale copies, an empty list, a date, and a withdrawal. Each could have had a special case. The missing fact was whether a person meant a decision to go, which no file shows. `rule` itself writes `{}` when it holds every dispute back, so even that file says nothing.
+
+The price is one more flag for each correction by hand, a mistyped key included. An edit that loses a decision ends `recover --wait`.
 
 ## Options that lost
 
@@ -26,11 +32,12 @@ None of these was built. Each failed on a scene of the tests.
 |---|---|
 | Count `"keep"` as no ruling | The same answer can be `"void"`, a stretch, or a second theft. |
 | Let any audit replace the tried ruling | The manual says to audit again with the decision, so the side file would pass. |
-| Refuse every file that lacks a tried decision | Each correction would need a withdrawal, and would end `recover --wait`. |
+| Keep `{}` as a withdrawal, for `audit` alone | It names nothing, so it also drops what its user has forgotten. |
+| Take back by key or entry alone | A flag left on the command line would cover the next weakening too. |
 | Let a later file reverse an entry by naming it | A stale copy that still excepts a voided theft would pass. |
 | Never inherit `--irregular` beside a file | A resumed run would drop the draft that trustees are signing. |
 | Never leave out a void | One failed copy, logged before an honest change, would stop `--rule void` on all that a thief's key signed. |
 
 ## The test
 
-`TestARecoveryCertifiesJustWhatPeopleDecided` runs the real commands: 4 seeds of 14 steps, among `rule`, `explain --rule`, disputes, edits, side files, replayed copies, kills and redrafts. A model of a few lines says which exit status each step must have, and which sales must stand after it and after the recovery. All four seeds fail on the programs of 0.18.0. Thinned dates have a test of their own, since a witness takes an hour to thin.
+`TestARecoveryCertifiesJustWhatPeopleDecided` runs the real commands: 4 seeds of 14 steps, among `rule`, `explain --rule`, disputes, edits, side files, replayed copies, kills and redrafts. A model of a few lines says which exit status each step must have, and which sales must stand after it and after the recovery. Between steps come slips (stale copies, moved files, files written over, empty files, withdrawals), and at the end a second incident. All four seeds fail on 0.18.0, and on the first fix. Thinned dates have a test of their own, since a witness takes an hour to thin.

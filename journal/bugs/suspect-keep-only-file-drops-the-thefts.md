@@ -8,6 +8,8 @@
 
 **Fix.** The note [keeps each decision until it is taken back](../rulings-as-decided.md), by an edit of its own file or by `{}`. `recover` names what its file lacks. `audit` now takes `{}` too, since `recover` with `{}` and the trustees' keys would finish with no ruling at all.
 
+**Later.** Both ways of taking back [proved to be guesses](../rulings-as-decided.md#the-first-fix-guessed), and `--take-back` replaced them.
+
 **Test.** `TestAnAnswerThatIsWrittenBesideTheRulingOrOverItDropsNoTheft`.
 
 **Cost.** Whoever tries rival rulings in separate files of one directory must withdraw them before recovering under one. Six older tests did so, and now edit one file or withdraw the other.

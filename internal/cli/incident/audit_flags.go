@@ -22,7 +22,7 @@ import (
 // auditFlags are the flags that audit and recover share.
 type auditFlags struct {
 	trust, dir, ruling, documentKey string
-	sources, skipMirrors            []string
+	sources, skipMirrors, takeBack  []string
 	receipts                        flagset.Receipts
 	certificates                    flagset.Certificates
 	irregular                       string
@@ -38,6 +38,7 @@ func (f *auditFlags) add(cmd *cobra.Command) {
 	flagset.AddSkipMirror(cmd, &f.skipMirrors)
 	f.receipts.Add(cmd)
 	flags.StringVar(&f.ruling, "ruling", "", "JSON `file` naming stolen keys, changes to void and missing entries to give up")
+	flags.StringArrayVar(&f.takeBack, "take-back", nil, "`names`, as a refusal lists them, of decisions that were tried in --dir and that the ruling is to go without")
 	flags.StringVar(&f.irregular, "irregular", "", "`keep|void` the valid changes that the leader should have refused; void takes only those that no honest leader could have logged")
 	flags.StringVar(&f.documentKey, "document-key", "", "a trustee's, operator's or log key `file`, without which URLs serve no documents, and recover has no mailbox")
 	// --scan finds damage in spare copies, and false seals however old. It is off because it reads
@@ -65,6 +66,9 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *ruling.Draft,
 	a.Irregular = findings.Decision(f.irregular)
 	if err := a.Irregular.Check(); err != nil {
 		return nil, nil, fmt.Errorf("--irregular: %w", err)
+	}
+	if a.TakeBack, err = input.ReadList(f.takeBack); err != nil {
+		return nil, nil, fmt.Errorf("--take-back: %w", err)
 	}
 	newest := *a
 	if len(f.skipMirrors) > 0 {

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/registry/names"
 	"meridian.example/cadastre/state"
 )
@@ -25,6 +26,8 @@ type explainFlags struct {
 	ops, holders []string
 
 	rule, ruling string
+	// inFile is the ruling as the command last read or wrote it.
+	inFile ruling.Draft
 
 	questions string
 	disputes  []string

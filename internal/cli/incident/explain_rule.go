@@ -91,15 +91,32 @@ func (f *explainFlags) openRuling(c explain.Case) (*ruling.Draft, error) {
 	if err := cmp.Or(outfile.Check(f.ruling), draft.CheckIsNew(c.Chain().Effects())); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.ruling, err)
 	}
-	if !draft.RulesOnChanges() {
-		return &draft, nil
+	if draft.RulesOnChanges() {
+		noted, err := f.given(c, draft).Note(f.dir, false)
+		if err != nil {
+			return nil, err
+		}
+		draft = noted.Draft
 	}
-	noted, err := audit.NoteTriedRuling(f.dir, f.tried(c, draft))
-	return &noted.Draft, err
+	f.inFile = draft.Clone()
+	return &draft, nil
 }
 
-func (f *explainFlags) tried(c explain.Case, draft ruling.Draft) audit.TriedRuling {
-	return audit.TriedRuling{Draft: draft, File: f.ruling, Epoch: c.Chain().Current().Number}
+func (f *explainFlags) given(c explain.Case, draft ruling.Draft) audit.Given {
+	return audit.Given{Draft: draft, File: f.ruling, Epoch: c.Chain().Current().Number, Certified: c.Chain().Effects()}
+}
+
+// noteAmended records a draft that is about to replace the one in the file.
+func (f *explainFlags) noteAmended(cmd *cobra.Command, c explain.Case, draft ruling.Draft) error {
+	given := f.given(c, draft)
+	given.Amended = &f.inFile
+	noted, err := given.Note(f.dir, false)
+	if err != nil {
+		return err
+	}
+	noted.WarnOfLoss(given, progress.New(cmd.ErrOrStderr()).Printf)
+	f.inFile = draft.Clone()
+	return nil
 }
 
 func (f *explainFlags) checkHasChain(c explain.Case) error {
@@ -153,7 +170,7 @@ func (f *explainFlags) tryRuling(cmd *cobra.Command, c explain.Case, draft *ruli
 		return nil, err
 	}
 	if draft.RulesOnChanges() {
-		if err := audit.NoteAmendedRuling(f.dir, f.tried(c, *draft)); err != nil {
+		if err := f.noteAmended(cmd, c, *draft); err != nil {
 			return nil, err
 		}
 	}

@@ -31,7 +31,7 @@ func (f *monitorFlags) add(cmd *cobra.Command) {
 	// is restarted unattended does not fall silent about an alarm that nobody saw. See journal/follower.md.
 	flags.BoolVar(&f.pastAlarms, "past-alarms", false, "with --follow, go on past the alarms already raised in this directory, and exit only at a new one")
 	flags.StringVar(&f.metrics, "metrics-listen", "", "with --follow, the `address` at which to serve Prometheus metrics without authentication")
-	for _, other := range []string{"ruling", "irregular", "scan"} {
+	for _, other := range []string{"ruling", "take-back", "irregular", "scan"} {
 		cmd.MarkFlagsMutuallyExclusive("follow", other)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/owncopy"
 	"meridian.example/cadastre/internal/store/archive"
@@ -189,12 +190,7 @@ func (r *run) tryRuling(ctx context.Context, a *attempt) error {
 	for _, line := range history.CompareVerdicts(planted, f.Verdicts()) {
 		r.wrong = append(r.wrong, "under the ruling that was tried, "+line)
 	}
-	if a.ruling == "" { // Only an empty ruling withdraws the one that was tried.
-		if err := a.rule(a.dir+".ruling.json", rules.Ruling{}); err != nil {
-			return err
-		}
-	}
-	f, rulings.Withdrawn, err = r.timeAudit(ctx, a)
+	f, rulings.Withdrawn, err = r.timeAudit(ctx, a, "--take-back", new(ruling.DraftOf(rules.Ruling{Stolen: []rules.Theft{theft}})).Items()[0].Name)
 	if err != nil {
 		return err
 	}

@@ -116,11 +116,11 @@ func TestNoRecordIsDraftedUntilEachIrregularChangeIsDecided(t *testing.T) {
 	s.Refused(findings.UndecidedIrregular, []string{fmt.Sprintf("%d (lapsed)", lapsed)}, "--irregular", "void")
 	s.says(0, "voided", "explain", "--dir", s.AuditDir, "10.200.1.0/24")
 	s.says(0, "TO REVIEW: it is irregular", "explain", "--dir", s.AuditDir, "10.200.0.0/24")
-	s.Refused(findings.UnmatchedRuling, []string{"keeps entry 1,"}, "--ruling", s.EditRuling(`{"keep": [1]}`))
+	s.Refused(findings.UnmatchedRuling, []string{"keeps entry 1,"}, "--ruling", s.Ruling(`{"keep": [1]}`))
 	if s.has(recovery.FenceFile) {
 		t.Fatal("a fence was drafted before the decision")
 	}
-	r := s.Recover(0, "--irregular", "void", "--ruling", s.EditRuling(fmt.Sprintf(`{"keep": [%d]}`, lapsed)))
+	r := s.Recover(0, "--irregular", "void", "--take-back", "keep:1", "--ruling", s.Ruling(fmt.Sprintf(`{"keep": [%d]}`, lapsed)))
 	s.wantIrregular(map[uint64]string{lapsed: "lapsed keep", unapproved: "unapproved void", twin: "taken-handle void"})
 	if r.Quarantined != 2 {
 		t.Errorf("%d are quarantined, not 2", r.Quarantined)
@@ -129,6 +129,18 @@ func TestNoRecordIsDraftedUntilEachIrregularChangeIsDecided(t *testing.T) {
 	s.Serve()
 	s.wantHolders(map[string]string{"10.200.0.0/24": "BUYER", "10.200.1.0/24": "ACME"})
 	s.says(0, "Replayed:", s.auditArgs()...) // what was kept raises no alarm again
+}
+
+func TestKeepingTheRestKeepsNoLapsedSaleInAVoidedStretch(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	lapsed := s.forge(s.sale("10.200.0.0/24", time.Now().AddDate(-1, 0, 0)), s.acmeKey, s.buyerKey, s.Registrar())
+	s.says(findings.FoundStatus, "IRREGULAR:   1", s.auditArgs()...)
+	stretch := fmt.Sprintf(`"void_irregular": {"first": %d, "end": %d}, "irregular": "keep"`, lapsed, lapsed+1)
+	s.Refused(findings.UndecidedIrregular, []string{fmt.Sprintf("%d (lapsed)", lapsed), "in its stretch"}, "--ruling", s.Ruling("{"+stretch+"}"))
+	if r := s.Recover(0, "--ruling", s.Ruling(fmt.Sprintf(`{%s, "void": [{"index": %d}]}`, stretch, lapsed))); r.Quarantined != 1 {
+		t.Errorf("%d are quarantined, not 1", r.Quarantined)
+	}
 }
 
 func TestTrusteesSeeWhatTheyKeepAndCanAskForAnotherDraft(t *testing.T) {

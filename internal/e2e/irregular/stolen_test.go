@@ -86,12 +86,12 @@ func TestARulingThatMatchesNothingInTheLogOpensNoEpoch(t *testing.T) {
 		`"from": 0, "except": [99999]`: "signed no change there",
 		fmt.Sprintf(`"since": %q`, time.Now().AddDate(1, 0, 0).Format(time.RFC3339)): "in the future",
 	} {
-		s.says(1, words, s.RecoverArgs("--ruling", s.EditRuling(theft(key, rest)))...)
+		s.says(1, words, s.RecoverArgs("--ruling", s.Instead(theft(key, rest)))...)
 	}
 	key[31] ^= 1
-	s.Refused(findings.UnmatchedRuling, []string{"never names this key"}, "--ruling", s.EditRuling(theft(key, `"from": 0`)))
+	s.Refused(findings.UnmatchedRuling, []string{"never names this key"}, "--ruling", s.Instead(theft(key, `"from": 0`)))
 	if s.has(recovery.RecordFile) {
 		t.Fatal("a record was drafted")
 	}
-	s.Recover(0, "--ruling", s.EditRuling(theft(key, `"from": 0, "unused": true`)))
+	s.Recover(0, "--ruling", s.Instead(theft(key, `"from": 0, "unused": true`)))
 }

@@ -39,6 +39,13 @@ func (d *decisions) stands(sale int) bool {
 	return !d.voided[sale] && (sale < d.start || d.genuine[sale])
 }
 
+func (d *decisions) outcome() (stands [salesOnTrial]bool) {
+	for sale := range stands {
+		stands[sale] = d.stands(sale)
+	}
+	return stands
+}
+
 func (d *decisions) setStart(sale int) {
 	d.start, d.postponed = sale, d.postponed || d.hasTheft() && sale > d.start
 }
@@ -53,6 +60,15 @@ type trial struct {
 	disputes  []string
 	irregular uint64
 	isFenced  bool
+	// copies are the ruling's file as it was after each step.
+	copies []staleCopy
+	// certified is what an earlier recovery undid.
+	certified [salesOnTrial]bool
+}
+
+type staleCopy struct {
+	file    string
+	decided decisions
 }
 
 func newTrial(t *testing.T, seed uint64) *trial {
@@ -131,7 +147,7 @@ func (s *trial) wantVerdicts(after any) *findings.Findings {
 	s.Helper()
 	f := site.Must(findings.Read(s.AuditDir))
 	for sale, index := range s.sold {
-		if stands := f.Skipped(indexOf(index)) == nil; stands != s.decided.stands(sale) {
+		if stands := f.Skipped(indexOf(index)) == nil; stands != (s.decided.stands(sale) && !s.certified[sale]) {
 			s.Fatalf("after %v, entry %s stands: %t, but people decided %+v\n%s", after, index, stands, s.decided, site.Must(os.ReadFile(s.ruling)))
 		}
 	}
@@ -181,6 +197,7 @@ func (s *trial) takeStep() {
 			file.Void = slices.DeleteFunc(file.Void, func(v ruling.DraftVoid) bool { return *v.Index == indexOf(s.sold[sale]) })
 		})
 		d.voided[sale] = false
+		s.TakeBackFor(s.ruling)
 	case 8:
 		s.answerInAnotherFile()
 	case 9:
@@ -210,6 +227,7 @@ func (s *trial) postponeByHand(sale int) {
 	} else if sale > d.start && !slices.Contains(d.genuine[d.start:sale], true) {
 		s.edit(func(file *ruling.Draft) { file.Stolen[0].From = new(indexOf(s.sold[sale])) })
 		d.setStart(sale)
+		s.TakeBackFor(s.ruling)
 	}
 	s.dispute(s.dice.IntN(salesOnTrial))
 }
@@ -224,8 +242,66 @@ func (s *trial) answerInAnotherFile() {
 		s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", answer)
 	}
 	s.wantRecovery(1, "the theft of "+s.sellersKey.Public().String(), "--ruling", answer)
-	s.WithdrawRuling()
-	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling)
+	s.TakeBackFor(s.ruling)
+}
+
+// slip gives recover a file that people have not decided on, which must be refused, and then goes back to the right one.
+// It uses dice of its own, so that the slips leave a seed's other steps as they are.
+func (s *trial) slip(dice *rand.Rand) {
+	file, err := os.ReadFile(s.ruling)
+	if err != nil || !s.decided.hasTheft() {
+		return
+	}
+	s.copies = append(s.copies, staleCopy{string(file), s.decided})
+	const refusal = "a ruling was tried"
+	buyer := at(s.buyersKey, s.sold[salesOnTrial-1])
+	switch dice.IntN(6) {
+	case 0: // a stale copy, beside the file or over it
+		stale := s.copies[dice.IntN(len(s.copies))]
+		if stale.decided.outcome() == s.decided.outcome() {
+			return
+		}
+		s.Check(os.WriteFile(s.ruling, []byte(stale.file), 0o644))
+		s.wantRecovery(1, refusal, "--ruling", []string{s.ruling, s.Ruling(stale.file)}[dice.IntN(2)])
+	case 1: // the file is moved, and rule makes another
+		s.Check(os.Remove(s.ruling))
+		s.Text("rule", "--dir", s.AuditDir, "--ruling", s.ruling, "--stolen", buyer)
+		s.wantRecovery(1, refusal, "--ruling", s.ruling)
+	case 2: // another theft is written over it
+		s.edit(func(d *ruling.Draft) {
+			d.Stolen = []ruling.DraftTheft{{Key: s.buyersKey.Public(), From: d.Stolen[0].From}}
+		})
+		s.wantRecovery(1, refusal, "--ruling", s.ruling)
+	case 3: // a file that decides nothing
+		empty := s.Ruling([]string{`{}`, `{"keep": []}`}[dice.IntN(2)])
+		s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", empty)
+		s.wantRecovery(1, refusal, "--ruling", empty)
+	case 4: // all is withdrawn, and then decided again
+		s.Instead(`{}`)
+	default:
+		return
+	}
+	s.Check(os.WriteFile(s.ruling, file, 0o644))
+	s.TakeBackFor(s.ruling)
+	s.wantVerdicts("a slip")
+}
+
+// meetSecondIncident has the seller dispute its sales again, once a recovery has dealt with them.
+func (s *trial) meetSecondIncident() {
+	first := s.decided
+	for sale := range s.certified {
+		s.certified[sale] = !first.stands(sale)
+	}
+	s.Serve()
+	s.NewAttempt("second")
+	s.decided, s.ruling = decisions{start: salesOnTrial}, filepath.Join(s.TempDir(), "second.json")
+	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	if !first.hasTheft() {
+		return
+	}
+	s.try(0, "rule", s.accept("SELLER", s.sellersKey, "--offline", "--stolen", at(s.sellersKey, s.sold[first.start])))
+	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "since": "2020-01-01T00:00:00Z"}]}`, s.sellersKey.Public())))
+	s.wantRecovery(1, "a ruling was tried")
 }
 
 func (s *inquest) wantRecovery(status int, words string, flags ...string) {
@@ -259,6 +335,7 @@ func (s *trial) decideIrregular() {
 	s.edit(func(file *ruling.Draft) { file.Irregular = "" })
 	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling) // "keep" covers only what was listed
 	s.edit(func(file *ruling.Draft) { file.Irregular = s.decided.irregular })
+	s.TakeBackFor(s.ruling)
 }
 
 func TestARecoveryCertifiesJustWhatPeopleDecided(t *testing.T) {
@@ -266,15 +343,17 @@ func TestARecoveryCertifiesJustWhatPeopleDecided(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newTrial(t, seed)
+			s, slips := newTrial(t, seed), rand.New(rand.NewPCG(seed, 1))
 			for range 14 {
 				s.takeStep()
+				s.slip(slips)
 			}
 			s.decideIrregular()
 			s.Recover(0, "--ruling", s.ruling)
 			if stands := s.wantVerdicts("the recovery").Skipped(s.irregular) == nil; stands != (s.decided.irregular == findings.Keep) {
 				t.Errorf("the irregular sale stands: %t, but people decided to %s it", stands, s.decided.irregular)
 			}
+			s.meetSecondIncident()
 		})
 	}
 }
@@ -307,8 +386,7 @@ func TestAnAnswerThatIsWrittenBesideTheRulingOrOverItDropsNoTheft(t *testing.T) 
 		*file = ruling.Draft{Void: []ruling.DraftVoid{{Index: new(indexOf(coerced))}}}
 	})
 	s.wantRecovery(1, lacks, "--ruling", s.ruling)
-	s.WithdrawRuling()
-	if s.Recover(0, "--ruling", s.ruling).Quarantined != 1 {
+	if s.Recover(0, "--ruling", s.TakeBackFor(s.ruling)).Quarantined != 1 {
 		t.Error("the withdrawn theft counts, or the void does not")
 	}
 }
@@ -343,12 +421,42 @@ func TestTheLastIncidentsRulingIsRefused(t *testing.T) {
 	s.Recover(0, "--ruling", s.ruling) // That is the same recovery.
 	s.Serve()
 	s.NewAttempt("second")
-	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling)
+	out, _ := s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling)
+	s.Expect(out, "earlier recovery certified")
 	s.wantStep(1, "earlier recovery certified", "--void", missed)
 	s.wantRecovery(1, "earlier recovery certified", "--ruling", s.ruling)
 	s.ruling = filepath.Join(t.TempDir(), "second.json")
 	s.rule("--void", missed)
 	s.Recover(0, "--ruling", s.ruling)
+}
+
+func TestAWithdrawalLetsNoDisputeMoveAStartBack(t *testing.T) {
+	s := newInquest(t)
+	honest, theft := s.sell(s.sellersKey), s.sell(s.sellersKey)
+	dispute := s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, honest))
+	s.rule(dispute)
+	s.edit(func(file *ruling.Draft) { file.Stolen[0].From = new(indexOf(theft)) })
+	s.TakeBackFor(s.ruling)
+	s.Instead(`{"void": [{"index": ` + honest + `}]}`)
+	s.Instead(`{}`)
+	s.TakeBackFor(s.ruling)
+	s.wantStep(6, "OVERRULED", dispute)
+	s.Recover(0, "--ruling", s.ruling)
+	s.wantStanding(honest, true)
+	s.wantStanding(theft, false)
+}
+
+func TestADisputeOfACertifiedTheftVoidsWhatThatExcepted(t *testing.T) {
+	s := newInquest(t)
+	first, second := s.sell(s.sellersKey), s.sell(s.sellersKey)
+	s.rule("--stolen", at(s.sellersKey, first), "--except", at(s.sellersKey, second))
+	s.Recover(0, "--ruling", s.ruling)
+	s.Serve()
+	s.NewAttempt("second")
+	s.ruling = filepath.Join(t.TempDir(), "second.json")
+	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	s.wantStep(0, "0 stolen keys and 1 change voided", s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, first), "--not-mine", first+","+second))
+	s.wantStanding(second, false)
 }
 
 func TestAnIndexWithThousandsSeparatorsVoidsNothing(t *testing.T) {

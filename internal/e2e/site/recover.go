@@ -64,20 +64,23 @@ func (s *Site) GiveUp() string {
 }
 
 // Ruling writes a ruling to a new file, and returns its path.
-func (s *Site) Ruling(text string) string { return s.writeRuling(s.TempDir(), text) }
-
-// EditRuling is Ruling for one file that is edited each time, which takes back what it said before.
-func (s *Site) EditRuling(text string) string { return s.writeRuling(s.Dir, text) }
-
-// WithdrawRuling takes back all that was tried in the audit's directory.
-func (s *Site) WithdrawRuling() {
-	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.Ruling("{}"))
-}
-
-func (s *Site) writeRuling(dir, text string) string {
-	path := filepath.Join(dir, "ruling.json")
+func (s *Site) Ruling(text string) string {
+	path := filepath.Join(s.TempDir(), "ruling.json")
 	s.Check(os.WriteFile(path, []byte(text), 0o644))
 	return path
+}
+
+// Instead is Ruling for one that replaces what was tried. It has an audit take back by name all that the ruling loses.
+func (s *Site) Instead(text string) string { return s.TakeBackFor(s.Ruling(text)) }
+
+// TakeBackFor audits under a ruling's file, and again with the flag that the audit offers, if any. It returns the file.
+func (s *Site) TakeBackFor(file string) string {
+	args := []string{"audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", file}
+	out, _ := s.Text(args...)
+	if _, offered, found := strings.Cut(out, " --take-back "); found {
+		s.Text(append(args, "--take-back", strings.Fields(offered)[0])...)
+	}
+	return file
 }
 
 // Verify checks the recovery's certificate.

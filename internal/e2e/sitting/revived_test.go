@@ -37,8 +37,7 @@ func TestEveryToolShowsAForgeryThatARulingRevives(t *testing.T) {
 	says(0, "stands only under the ruling", "explain", "--dir", s.AuditDir, fmt.Sprint(forged))
 	says(0, "1 proven forgery", "explain", "--dir", s.AuditDir, fmt.Sprint(forged), "--rule", "void", "--ruling", ruling)
 
-	s.WithdrawRuling()
-	s.Recover(0, "--ruling", s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}], "revive": [%d]}`, removal, forged)))
+	s.Recover(0, "--ruling", s.Instead(fmt.Sprintf(`{"void": [{"index": %d}], "revive": [%d]}`, removal, forged)))
 	check := []string{"trustee", "check", filepath.Join(s.AuditDir, "record"), "--trust", s.Trust}
 	says(findings.FoundStatus, entries, check...)
 	says(0, "REVIVED", append(check, "--revive", fmt.Sprint(forged))...)

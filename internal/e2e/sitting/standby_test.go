@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -200,8 +201,8 @@ func TestAWaitingRecoveryDraftsUnderTheRulingAsItIsAmended(t *testing.T) {
 	testenv.Slow(t)
 	s := newTheft(t)
 	amended, ruling := s.rule(), s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, s.genuine))
-	s.WithdrawRuling()
-	w := s.startRecovering("--ruling", ruling, "--new-keys", s.TempDir())
+	s.Check(os.Remove(filepath.Join(s.AuditDir, workdir.TriedRulingFile))) // as if the amendment were drafted elsewhere
+	w := s.startRecovering("--ruling", ruling, "--take-back", fmt.Sprint("void:", s.genuine), "--new-keys", s.TempDir())
 	s.Check(os.Rename(amended, ruling))
 	w.signFence()
 	if record := w.awaitRecord(); len(record.Ruling.Stolen) != 1 || len(record.Ruling.Void) != 0 {

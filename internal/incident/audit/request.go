@@ -25,6 +25,8 @@ type Setup struct {
 	CutAt *checkpoint.Tree
 	// RulingFile is where the command's draft ruling was read, if it has one.
 	RulingFile string
+	// TakeBack names the decisions that were tried in Dir, and that the ruling is to go without.
+	TakeBack []string
 	// Irregular, if set, overrides a draft's decision on irregular changes.
 	Irregular findings.Decision
 	// Scan checks every byte of every source, and not just one good copy.

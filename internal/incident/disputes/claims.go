@@ -77,6 +77,10 @@ func (e *evidence) draftFrom(st *Statement) {
 			st.caution("%s is left out: it never was this holder's key, or only by a change that falls", explain.ShortKey(claimed.Key))
 			continue
 		}
+		if e.isCertified(claimed) {
+			st.caution("%s is left out: an earlier recovery has it stolen from then on, and its exceptions stand unless they are disowned by name", explain.ShortKey(claimed.Key))
+			continue
+		}
 		st.Ruling.Stolen = append(st.Ruling.Stolen, e.exceptConfirmed(st.Confirmed, claimed.Key, claimed.From))
 	}
 	byKey := e.confirmedByKey(st)
@@ -98,6 +102,13 @@ func (e *evidence) draftFrom(st *Statement) {
 			st.disowned, st.Ruling.Void = append(st.disowned, ruling.Disowned{Void: void}), append(st.Ruling.Void, void)
 		}
 	}
+}
+
+// isCertified reports whether an earlier recovery's ruling, which stays in force, has a theft that begins no later.
+func (e *evidence) isCertified(claimed dispute.Theft) bool {
+	return e.c.Chain() != nil && slices.ContainsFunc(e.c.Chain().Effects(), func(epoch rules.Epoch) bool {
+		return slices.ContainsFunc(epoch.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == claimed.Key && t.From <= claimed.From })
+	})
 }
 
 func (e *evidence) findKeysInQuestion(st *Statement) {

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -70,7 +71,12 @@ func TestAFloodOfLikeForgeriesHidesNoVictim(t *testing.T) {
 	if want := []string{"VICTIM: 3 changes undone", "GIFTED: 2 changes undone"}; !slices.Equal(victims, want) {
 		t.Errorf("the victims are %q, want %q", victims, want)
 	}
-	if len(f.Harms) != 4 {
-		t.Errorf("the findings should keep nothing of the decoys, and have %+v", f.Harms)
+	var harms []string
+	for _, harm := range f.Harms {
+		harms = append(harms, fmt.Sprintf("%s robbed: %t", f.Holders[harm.Holder].Handle, harm.Robbed))
+	}
+	slices.Sort(harms)
+	if want := []string{"BUYER robbed: false", "FENCE robbed: false", "GIFTED robbed: true", "VICTIM robbed: true"}; !slices.Equal(harms, want) {
+		t.Errorf("the findings should keep nothing of the decoys, and have %q, want %q", harms, want)
 	}
 }

@@ -81,7 +81,7 @@ func (d directory) writeIntent(next intent) error {
 }
 
 // updateIntent saves what this run is given, before anything can refuse it.
-func (q *request) updateIntent(file string) error {
+func (q *request) updateIntent(o *Options) error {
 	last, err := q.view.dir.readIntent()
 	if err != nil && q.ruling == nil {
 		return fmt.Errorf("%w. It has this recovery's ruling, so %s", err, giveRulingAgain)
@@ -90,12 +90,14 @@ func (q *request) updateIntent(file string) error {
 	if err := q.view.dir.writeIntent(q.intent); err != nil {
 		return err
 	}
-	// A file that has only, say, the entries to give up may have been written beside the ruling, and so withdraws nothing.
-	if q.ruling != nil && (q.ruling.RulesOnChanges() || q.ruling.Digest().IsZero()) {
-		q.tried, err = audit.NoteTriedRuling(string(q.view.dir), audit.TriedRuling{Draft: *q.ruling, File: file})
+	dir, orProgress := string(q.view.dir), !q.view.dir.has(FenceFile)
+	given := audit.Given{Draft: q.intent.Ruling, File: o.RulingFile, Irregular: q.irregular, TakeBack: o.TakeBack, Certified: q.view.chain.Effects()}
+	given.Draft.Irregular = q.fileDecides()
+	if q.tried, err = audit.ReadTriedRuling(dir, orProgress); q.ruling != nil || err == nil && (q.irregular != "" || len(o.TakeBack) > 0) {
+		q.tried, err = given.Note(dir, orProgress)
 		return err
 	}
-	if q.tried, err = audit.ReadTriedRuling(string(q.view.dir), !q.view.dir.has(FenceFile)); err != nil {
+	if err != nil {
 		return fmt.Errorf("%w. It says which ruling was last tried here, so %s", err, giveRulingAgain)
 	}
 	return nil
@@ -125,13 +127,11 @@ func (q *request) checkIntended(drafted ruling.Draft) error {
 // checkTried refuses to go on without a decision that was tried here, and not taken back. A record without
 // it could certify a theft, and only the operator knows whether it was left out on purpose.
 func (q *request) checkTried(drafted ruling.Draft) error {
-	leftOut := q.tried.LeftOutOf(drafted, q.view.chain.Effects())
-	if leftOut == "" {
+	loss := q.tried.LostBy(drafted, q.view.chain.Effects())
+	if len(loss) == 0 {
 		return nil
 	}
-	return fmt.Errorf("a ruling was tried in %s (%s), and this recovery would go on without it, so whatever only that ruling undoes would stand. "+
-		"To recover under it, give its file with --ruling, and put any other items in that file. "+
-		"To withdraw it, first run `cadastre audit` with this --dir, and give that --ruling with a file that has only {}", string(q.view.dir), leftOut)
+	return fmt.Errorf("a ruling was tried in %s, and this recovery would go on without some of its decisions: %s. %s", string(q.view.dir), loss, loss.WayOn())
 }
 
 // checkRuling must pass the ruling of a record that was drafted earlier, before that gets its first signature.

@@ -24,6 +24,11 @@ func (s *scene) barring(name string, isUsable bool) *ruling.Draft {
 	return &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key(name).Public(), From: &s.Head.Size, Unused: isUsable}}}
 }
 
+// ruleInstead gives a ruling, and takes back by name whatever it loses.
+func (s *scene) ruleInstead(draft *ruling.Draft) {
+	s.options.Ruling, s.options.TakeBack = draft, must(audit.ReadTriedRuling(s.options.Dir, false)).LostBy(*draft, nil).Names()
+}
+
 // copyOfDraft returns the present draft, signed by one trustee.
 func (s *scene) copyOfDraft() trust.Statement {
 	signed := must(trust.ParseStatement(must(os.ReadFile(s.file(recovery.RecordFile)))))
@@ -45,6 +50,8 @@ func TestARecoveryThatIsResumedAtItsFenceAsksForItsRuling(t *testing.T) {
 	s.options.Ruling = nil
 	_ = s.fencesNothing("--ruling")
 	s.options.Ruling = &ruling.Draft{}
+	_ = s.fencesNothing("--take-back stolen:")
+	s.ruleInstead(new(ruling.Draft))
 	s.recover()
 }
 
@@ -70,7 +77,7 @@ func TestARecoveryDoesNotForgetTheRulingThatWasTried(t *testing.T) {
 	if stolen := s.recover().Record.Ruling.Stolen; len(stolen) != 1 {
 		t.Errorf("the record rules %v stolen", stolen)
 	}
-	if left := must(audit.ReadTriedRuling(s.options.Dir, true)); left.LeftOutOf(ruling.Draft{}, nil) != "" {
+	if left := must(audit.ReadTriedRuling(s.options.Dir, true)); len(left.LostBy(ruling.Draft{}, nil)) > 0 {
 		t.Error("the certified ruling would hold up the next recovery")
 	}
 }
@@ -91,7 +98,7 @@ func TestARulingThatIsTriedAfterTheDraftStopsItsFirstSignature(t *testing.T) {
 	s.try(s.barring("thief", true))
 	s.options.Signatures.AtHand = trustees
 	s.asksForRuling()
-	s.options.Ruling = new(ruling.Draft)
+	s.ruleInstead(new(ruling.Draft))
 	s.draft()
 	s.options.Ruling, s.options.Signatures.AtHand = nil, trustees
 	s.recover()
@@ -126,11 +133,11 @@ func TestNoRunOffersARecordUnderAnotherRulingThanTheLastThatWasGiven(t *testing.
 			var replaced []trust.Statement // a copy of the latest draft would fix the record
 			latest := s.copyOfDraft()
 			for step := range 14 {
-				s.options.Ruling, s.options.Signatures.Returned = nil, nil
+				s.options.Ruling, s.options.TakeBack, s.options.Signatures.Returned = nil, nil, nil
 				switch dice.IntN(4) {
 				case 0, 1:
 					last = s.barring(fmt.Sprint("thief", step), dice.IntN(2) == 0)
-					s.options.Ruling = last
+					s.ruleInstead(last)
 				case 2:
 					s.check(durable.Remove(s.file(recovery.RecordFile)))
 					s.options.Signatures.Returned = replaced

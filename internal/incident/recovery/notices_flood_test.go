@@ -68,7 +68,8 @@ func TestAFloodAboutAHolderCrowdsNothingOutOfItsNotices(t *testing.T) {
 	}
 }
 
-func TestNoticesDoNotRepeatAnEarlierRecoverysFlood(t *testing.T) {
+// afterAFlood recovers from a flood, and has an intruder log some entries in the next epoch, from index first on.
+func afterAFlood(t *testing.T, forge func(*scene, entry.Hash) [][]byte) (_ *scene, first uint64) {
 	s := generateOld(t, history.Standard, history.MinChanges)
 	s.startWitnesses()
 	s.witnessJunk("replica0", slices.Repeat([][]byte{s.forged(s.chain.Current().Context, s.rename("junk"))}, verdict.MaxListed+100))
@@ -77,13 +78,30 @@ func TestNoticesDoNotRepeatAnEarlierRecoverysFlood(t *testing.T) {
 	replica := t.TempDir()
 	s.check(must(archive.Open(replica, archive.Options{Trust: s.chain, Seed: s.seed()})).Close())
 	in := must(intruder.Break(replica, chain, s.options.LogKey))
-	theft := in.Size()
-	s.check(in.Raw(s.forged(chain.Current().Context, s.theft())))
+	first = in.Size()
+	s.check(in.Raw(forge(s, chain.Current().Context)...))
 	s.save(in)
 	s.check(in.Close())
 	dir := s.options.Dir
 	s.options = s.attempt("second", s.options.Sources.Locations...)
 	s.options.Dir = dir
+	return s, first
+}
+
+func TestAFloodThatAnEarlierRecoverySetAsideIsNoNewIncident(t *testing.T) {
+	for _, fresh := range []int{0, verdict.MaxListed + 500} {
+		s, _ := afterAFlood(t, func(s *scene, context entry.Hash) [][]byte {
+			return slices.Repeat([][]byte{s.forged(context, s.rename("junk"))}, fresh)
+		})
+		f := s.recover().Findings
+		if impact := explain.NewCase(f).Impact(); f.Unlisted == 0 || impact.IsEmpty() != (fresh == 0) || impact.Proven != fresh || impact.Judged != 0 {
+			t.Errorf("with %d new forgeries, and %d verdicts unlisted: %s", fresh, f.Unlisted, impact.Sentences())
+		}
+	}
+}
+
+func TestNoticesDoNotRepeatAnEarlierRecoverysFlood(t *testing.T) {
+	s, theft := afterAFlood(t, func(s *scene, context entry.Hash) [][]byte { return [][]byte{s.forged(context, s.theft())} })
 	if impact := explain.NewCase(s.recover().Findings).Impact(); impact.Proven != 1 || impact.Judged+impact.Dependent != 0 {
 		t.Errorf("only the theft is new: %s", impact.Sentences())
 	}

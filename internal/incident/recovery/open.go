@@ -219,12 +219,13 @@ func (o *openStep) cosign(ctx context.Context, c *certificate.Certificate, saved
 
 // retireTriedRuling keeps the ruling of a certified record from holding up the next incident's recovery.
 func (o *openStep) retireTriedRuling() error {
-	if tried, _ := audit.ReadTriedRuling(string(o.dir), false); tried.LeftOutOf(o.view.drafts().rulingOf(o.record), o.view.chain.Effects()) != "" { // a damaged note is replaced
-		o.log.Printf("WARNING: the signed record does not have the ruling that was last tried in %s. If that ruling is wanted, recover again with it, and with new keys", o.dir)
+	tried, _ := audit.ReadTriedRuling(string(o.dir), false) // a damaged note is replaced
+	if loss := tried.LostBy(o.view.drafts().rulingOf(o.record), o.view.chain.Effects()); len(loss) > 0 {
+		o.log.Printf("WARNING: the signed record does not have the ruling that was last tried in %s. It goes without: %s. "+
+			"If that is wanted, recover again with new keys, and a new ruling of only what the record lacks", o.dir, loss)
 		return nil
 	}
-	_, err := audit.NoteTriedRuling(string(o.dir), audit.TriedRuling{})
-	return err
+	return audit.ForgetTriedRulings(string(o.dir))
 }
 
 // replaceSeed gives a seed that was written again the checkpoint of the certificate that there is, and removes the damaged one.

@@ -67,7 +67,7 @@ func (p *prepareStep) run(ctx context.Context, found *survey) (*prepared, error)
 	if err := p.dir.past().checkEarlierSeedUnused(p.view.sources.Locations); err != nil {
 		return nil, err
 	}
-	if err := p.asked.updateIntent(p.options.RulingFile); err != nil {
+	if err := p.asked.updateIntent(p.options); err != nil {
 		return nil, err
 	}
 	var err error

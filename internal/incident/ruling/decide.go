@@ -75,8 +75,13 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 			return nil, err
 		}
 	}
-	listIrregular(f, all, decisionOn(kept, isCovered), h.Replay, h.Undecided, asLogged)
-	return cmp.Or(unmatchedKeep(named, all), refuseUndecided(f, decision, unanswered)), nil
+	// A stretch cannot take every kind of change. One that it names and leaves standing was not meant by "keep".
+	stretch := h.Draft.VoidIrregular
+	if drafted {
+		stretch = nil
+	}
+	listIrregular(f, all, decisionOn(kept, func(index uint64) bool { return !stretch.Contains(index) && isCovered(index) }), h.Replay, h.Undecided, asLogged)
+	return cmp.Or(unmatchedKeep(named, all), refuseUndecided(f, decision, stretch, unanswered)), nil
 }
 
 // BeforeBase is the error of a hearing that may have to void an entry before the base from which its replay began.
@@ -164,20 +169,21 @@ func unmatchedKeep(kept map[uint64]bool, all iter.Seq[irregular]) *findings.Refu
 }
 
 // refuseUndecided is told whether more answers from the witnesses could date a transfer.
-func refuseUndecided(f *findings.Findings, decision findings.Decision, unanswered bool) *findings.Refusal {
+func refuseUndecided(f *findings.Findings, decision findings.Decision, stretch *rules.Stretch, unanswered bool) *findings.Refusal {
 	n := f.Irregulars
 	if n.Undecided == 0 {
 		return nil
 	}
 	const each = `name each in the ruling, under "void" or "keep"`
 	var first []string
-	onlyUndated := true
+	onlyUndated, inStretch := true, false
 	for i := range f.Irregular {
 		c := &f.Irregular[i]
 		if c.Decision != "" {
 			continue
 		}
 		first, onlyUndated = append(first, fmt.Sprintf("%d (%s)", c.Index, c.Irregular)), onlyUndated && c.Irregular == rules.Undated
+		inStretch = inStretch || stretch.Contains(c.Index)
 	}
 	r := &findings.Refusal{
 		Cause:  findings.UndecidedIrregular,
@@ -187,7 +193,9 @@ func refuseUndecided(f *findings.Findings, decision findings.Decision, unanswere
 		AsksAboutIrregular: true,
 	}
 	switch {
-	case decision == findings.Keep:
+	case inStretch && !(onlyUndated && unanswered):
+		r.WayOn = fmt.Sprintf(`"void_irregular" cannot take some that lie in its stretch, such as a lapsed transfer, and --irregular keep does not cover those. Read "irregular" in %s, and %s.`, workdir.FindingsFile, each)
+	case decision == findings.Keep && !inStretch:
 		r.WayOn = fmt.Sprintf(`--irregular keep covers only what the last audit in this directory listed. Read "irregular" in %s. Then run again to keep them too, or %s.`, workdir.FindingsFile, each)
 	case onlyUndated && unanswered:
 		r.Cause = findings.NoQuorum

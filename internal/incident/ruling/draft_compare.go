@@ -1,71 +1,136 @@
 package ruling
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/rules"
 )
 
 // Drafts are compared with one another, and with earlier recoveries' rulings, by what they say of changes.
 
-// An item is one such decision, in words, and the list of a ruling's file that has it.
-type item struct{ list, says string }
+// An Item is one such decision. Its name is the same in every file and run, so that a person can take it back by that.
+type Item struct{ Name, Says string }
 
-func (d *Draft) items() (all []item) {
-	add := func(list, format string, args ...any) { all = append(all, item{list, fmt.Sprintf(format, args...)}) }
+func entryItem(name, says string, index uint64) Item {
+	return Item{fmt.Sprint(name, index), fmt.Sprintf(says, index)}
+}
+
+func (v DraftVoid) item() Item { return entryItem("void:", "the void of entry %d", *v.Index) }
+
+func keepItem(index uint64) Item { return entryItem("keep:", "the keeping of entry %d", index) }
+
+func stretchItem(s *rules.Stretch) Item {
+	return Item{fmt.Sprintf("stretch:%d-%d", s.First, s.End), fmt.Sprintf("the void of the irregular changes from entry %d up to %d", s.First, s.End)}
+}
+
+// nameOf begins the name of a decision on the theft. Nobody can make a key with the first 16 digits of another's.
+func (t *DraftTheft) nameOf(kind string) string {
+	return fmt.Sprintf("%s:%.16s@", kind, t.Key.String())
+}
+
+func (t *DraftTheft) item() Item {
+	if t.From != nil {
+		return entryItem(t.nameOf("stolen"), "the theft of "+t.Key.String()+" from entry %d", *t.From)
+	}
+	since := t.Since.UTC().Format(time.RFC3339)
+	return Item{t.nameOf("stolen") + since, fmt.Sprintf("the theft of %s since %s", t.Key, since)}
+}
+
+// Items returns the draft's decisions, without its exceptions.
+func (d *Draft) Items() (all []Item) {
 	for _, theft := range d.Stolen {
-		add("stolen", "the theft of %s", theft.Key)
-		if theft.From != nil {
-			add("stolen", "its start at entry %d for %.8s", *theft.From, theft.Key.String())
-		} else {
-			add("stolen", "its start at %s for %.8s", theft.Since.UTC().Format(time.RFC3339), theft.Key.String())
-		}
-		for _, index := range theft.Except {
-			add("stolen", "the exception of entry %d for %.8s", index, theft.Key.String())
-		}
+		all = append(all, theft.item())
 	}
 	for _, void := range d.Void {
-		add("void", "the void of entry %d", *void.Index)
+		all = append(all, void.item())
 	}
 	for _, index := range d.Keep {
-		add("keep", "the keeping of entry %d", index)
+		all = append(all, keepItem(index))
 	}
-	if s := d.VoidIrregular; s != nil {
-		add("void_irregular", "the void of the irregular changes from entry %d up to %d", s.First, s.End)
-		for _, index := range s.Except {
-			add("void_irregular", "the exception of entry %d from that stretch", index)
-		}
+	if d.VoidIrregular != nil {
+		all = append(all, stretchItem(d.VoidIrregular))
 	}
 	return all
 }
 
-// Lacks returns, in words, each decision of another draft that this one does not have.
-func (d *Draft) Lacks(other Draft) (lacking []string) {
-	own := setOf(d.items())
-	for _, it := range other.items() {
-		if !own[it] {
-			lacking = append(lacking, it.says)
+// Loses returns each decision of an older draft that is gone from this one, or is weaker in it.
+func (d *Draft) Loses(old Draft) (lost []Item) {
+	for _, was := range old.Stolen {
+		lost = append(lost, d.losesOfTheft(was)...)
+	}
+	voided, kept := d.voided(), setOf(d.Keep)
+	for _, void := range old.Void {
+		if !voided[*void.Index] {
+			lost = append(lost, void.item())
 		}
 	}
-	return lacking
+	for _, index := range old.Keep {
+		if !kept[index] {
+			lost = append(lost, keepItem(index))
+		}
+	}
+	return append(lost, d.losesOfStretch(old.VoidIrregular)...)
 }
 
-// MayBeEditOf reports whether the draft keeps some decision of an older one, or has others in each of its lists, apart from
-// those that it reverses by name. Otherwise it was more likely written over the older one, in answer to some other question.
-func (d *Draft) MayBeEditOf(old Draft) bool {
-	decisions := d.Decisions()
-	old.Void = slices.DeleteFunc(slices.Clone(old.Void), func(void DraftVoid) bool { return decisions[*void.Index] == findings.Keep })
-	old.Keep = slices.DeleteFunc(slices.Clone(old.Keep), func(index uint64) bool { return decisions[index] == findings.Void })
-	own, older := d.items(), old.items()
-	lists, kept := map[string]bool{}, setOf(own)
-	for _, it := range own {
-		lists[it.list] = true
+func (d *Draft) losesOfTheft(was DraftTheft) (lost []Item) {
+	theft := d.TheftOf(was.Key)
+	if theft == nil {
+		return []Item{was.item()}
 	}
-	return slices.ContainsFunc(older, func(it item) bool { return kept[it] }) ||
-		!slices.ContainsFunc(older, func(it item) bool { return !lists[it.list] })
+	// An earlier start is no weaker, unless the trustees chose the later one.
+	if order, isKnown := theft.compareStart(&was); !isKnown || order > 0 || order < 0 && was.Postponed {
+		lost = append(lost, was.item())
+	}
+	short := fmt.Sprintf("%.8s", was.Key.String())
+	for _, index := range was.takenOf(theft.Except) {
+		lost = append(lost, entryItem(was.nameOf("undone"), "the undoing of entry %d by the theft of "+short, index))
+	}
+	for _, index := range theft.takenOf(slices.Concat(was.Genuine, was.Except)) {
+		lost = append(lost, entryItem(was.nameOf("except"), "the exception of entry %d for "+short, index))
+	}
+	return lost
+}
+
+// takenOf returns those of some entries at which the key's signature may not count.
+func (t *DraftTheft) takenOf(indexes []uint64) []uint64 {
+	return slices.DeleteFunc(without(indexes, setOf(t.Except)), func(index uint64) bool { return t.From != nil && index < *t.From })
+}
+
+// compareStart cannot tell where only one of the two thefts is dated by a time.
+func (t *DraftTheft) compareStart(other *DraftTheft) (order int, isKnown bool) {
+	switch {
+	case t.From != nil && other.From != nil:
+		return cmp.Compare(*t.From, *other.From), true
+	case t.Since != nil && other.Since != nil:
+		return t.Since.Compare(*other.Since), true
+	}
+	return 0, false
+}
+
+func (d *Draft) losesOfStretch(was *rules.Stretch) (lost []Item) {
+	s := d.VoidIrregular
+	switch {
+	case was == nil:
+		return nil
+	case s == nil:
+		return []Item{stretchItem(was)}
+	case s.First > was.First || s.End < was.End:
+		lost = append(lost, stretchItem(was))
+	}
+	for _, index := range s.Except {
+		if was.Contains(index) {
+			lost = append(lost, entryItem("undone:stretch@", "the undoing of entry %d by the stretch", index))
+		}
+	}
+	for _, index := range was.Except {
+		if s.Contains(index) {
+			lost = append(lost, entryItem("except:stretch@", "the exception of entry %d from the stretch", index))
+		}
+	}
+	return lost
 }
 
 // MarkPostponed marks each theft that an older version of the draft has marked, or began earlier. Where only
@@ -73,27 +138,23 @@ func (d *Draft) MayBeEditOf(old Draft) bool {
 func (d *Draft) MarkPostponed(old Draft) {
 	d.Stolen = slices.Clone(d.Stolen) // the caller's copy stays as its file has it
 	for i := range d.Stolen {
-		switch theft, was := &d.Stolen[i], old.TheftOf(d.Stolen[i].Key); {
-		case was == nil || theft.Postponed:
-		case was.From != nil && theft.From != nil:
-			theft.Postponed = was.Postponed || *was.From < *theft.From
-		case was.Since != nil && theft.Since != nil:
-			theft.Postponed = was.Postponed || was.Since.Before(*theft.Since)
-		default:
-			theft.Postponed = true
+		theft := &d.Stolen[i]
+		if was := old.TheftOf(theft.Key); was != nil {
+			order, isKnown := theft.compareStart(was)
+			theft.Postponed = theft.Postponed || was.Postponed || !isKnown || order > 0
 		}
 	}
 }
 
-// Beyond returns the draft without the thefts and voids that it repeats from the rulings of some epochs. A theft that
-// is dated by a time counts as repeated if they have its key, since that time may by now give an earlier entry.
+// Beyond returns the draft without the thefts and voids that the rulings of some epochs are sure to have in full.
 func (d Draft) Beyond(epochs []rules.Epoch) Draft {
+	return d.beyond(epochs, func(certified *Draft, theft DraftTheft) bool { return len(certified.losesOfTheft(theft)) == 0 })
+}
+
+func (d Draft) beyond(epochs []rules.Epoch, has func(certified *Draft, theft DraftTheft) bool) Draft {
 	for _, e := range epochs {
 		certified := DraftOf(e.Ruling)
-		d.Stolen = slices.DeleteFunc(slices.Clone(d.Stolen), func(theft DraftTheft) bool {
-			old := certified.TheftOf(theft.Key)
-			return old != nil && (theft.From == nil || *theft.From == *old.From)
-		})
+		d.Stolen = slices.DeleteFunc(slices.Clone(d.Stolen), func(theft DraftTheft) bool { return has(&certified, theft) })
 		voided := certified.voided()
 		d.Void = slices.DeleteFunc(slices.Clone(d.Void), func(void DraftVoid) bool { return voided[*void.Index] })
 		if s, old := d.VoidIrregular, certified.VoidIrregular; s != nil && old != nil && s.First == old.First && s.End == old.End && slices.Equal(s.Except, old.Except) {
@@ -106,10 +167,26 @@ func (d Draft) Beyond(epochs []rules.Epoch) Draft {
 // CheckIsNew refuses the draft of an earlier recovery. What it repeats would have every trustee replay the log from there, and
 // would cost the registry each base since. Its other decisions, such as "irregular", were not made for this incident.
 func (d *Draft) CheckIsNew(epochs []rules.Epoch) error {
-	repeated := new(d.Beyond(epochs)).Lacks(*d)
+	// A theft that is dated by a time may be repeated if they have its key, since that time may by now give an earlier entry.
+	fresh := d.beyond(epochs, func(certified *Draft, theft DraftTheft) bool {
+		old := certified.TheftOf(theft.Key)
+		return old != nil && (theft.From == nil || *theft.From == *old.From)
+	})
+	isFresh := setOf(fresh.Items())
+	repeated := slices.DeleteFunc(d.Items(), func(it Item) bool { return isFresh[it] })
 	if len(repeated) == 0 {
 		return nil
 	}
-	return fmt.Errorf(`the ruling repeats %s, which an earlier recovery certified, and which stays in force. If the file is left from that incident, `+
-		`move it away and start a new one. Otherwise take out what it repeats; to date a certified theft back, give an earlier "from"`, repeated[0])
+	return fmt.Errorf(`the ruling repeats %s, which an earlier recovery certified, and which stays in force. Take that out; `+
+		`to date a certified theft back, give an earlier "from", and no "since". If the file is left from that incident, start a new one`, repeated[0].Says)
+}
+
+// Clone returns a copy that no amendment of d changes.
+func (d Draft) Clone() Draft {
+	d.Stolen, d.Void = slices.Clone(d.Stolen), slices.Clone(d.Void)
+	for i := range d.Stolen {
+		t := &d.Stolen[i]
+		t.Except, t.Genuine, t.Disowned = slices.Clone(t.Except), slices.Clone(t.Genuine), slices.Clone(t.Disowned)
+	}
+	return d
 }
