@@ -299,7 +299,7 @@ func (s *trial) meetSecondIncident() {
 	if !first.hasTheft() {
 		return
 	}
-	s.try(0, "rule", s.accept("SELLER", s.sellersKey, "--offline", "--stolen", at(s.sellersKey, s.sold[first.start])))
+	s.try(0, "rule", s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, s.sold[first.start])))
 	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "since": "2020-01-01T00:00:00Z"}]}`, s.sellersKey.Public())))
 	s.wantRecovery(1, "a ruling was tried")
 }
@@ -367,7 +367,7 @@ func TestAHoldersIdentityIsNoStolenKey(t *testing.T) {
 		s.edit(func(file *ruling.Draft) {
 			file.Stolen = []ruling.DraftTheft{{Key: site.Must(sig.ParsePublicKey(digits.String())), From: new(indexOf(sale))}}
 		})
-		s.Refused(findings.UnmatchedRuling, []string{digits.String(), "Nothing has been fenced"}, "--ruling", s.ruling)
+		s.Refused(findings.UnmatchedRuling, []string{digits.String(), "Nothing has been fenced"}, "--ruling", s.TakeBackFor(s.ruling))
 	}
 }
 

@@ -29,7 +29,7 @@ func TestATheftThatIsDatedBackInTheFileUndoesNoCertifiedExceptionUnasked(t *test
 		s.wantStanding(missed, false)
 		s.wantStanding(genuine, stands)
 	}
-	s.Recover(0, "--ruling", s.ruling)
+	s.Recover(0, "--ruling", s.TakeBackFor(s.ruling))
 }
 
 func TestCorrectingATheftsStartBringsItsExceptionsBack(t *testing.T) {

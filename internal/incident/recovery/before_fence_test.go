@@ -53,9 +53,9 @@ func TestAnUnusableRulingFencesNothing(t *testing.T) {
 	_ = s.fencesNothing("never names this key")
 	s.options.Ruling = &ruling.Draft{Stolen: mistyped.Stolen, Void: []ruling.DraftVoid{{Index: &beyond}}}
 	_ = s.fencesNothing("no change there")
-	s.options.Ruling = new(ruling.Draft)
+	s.ruleInstead(new(ruling.Draft))
 	s.signFenceInPlace()
-	s.options.Ruling = mistyped
+	s.ruleInstead(mistyped)
 	_ = s.fencesNothing("never names this key")
 
 	s.options.FenceAnyway = true

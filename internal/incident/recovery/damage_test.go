@@ -115,7 +115,7 @@ func TestTheRulingOfADeletedDraftIsNeitherDroppedNorKeptUnasked(t *testing.T) {
 		}
 		s.check(os.WriteFile(s.file("record.ruling"), []byte("{"), 0o600))
 	}
-	s.options.Ruling = &ruling.Draft{}
+	s.ruleInstead(new(ruling.Draft))
 	if outcome, err := recovery.Run(t.Context(), s.options); outcome.Record == nil || len(outcome.Record.Ruling.Stolen) > 0 {
 		t.Errorf("an empty ruling does not withdraw it: %v", err)
 	}

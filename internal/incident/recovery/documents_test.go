@@ -213,7 +213,7 @@ func TestDocumentsThatAWaitingRecoveryLeftAreCheckedByTheNextRun(t *testing.T) {
 		t.Fatalf("%d documents are called missing, and the findings are pending: %t", f.DocumentsMissing, f.DocumentsPending)
 	}
 	hang.Store(false)
-	s.options.Ruling = &ruling.Draft{}
+	s.ruleInstead(new(ruling.Draft))
 	if s.recover().Findings.Resumed == 0 {
 		t.Error("the second run started afresh")
 	}

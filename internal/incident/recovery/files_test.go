@@ -197,14 +197,14 @@ func TestARecordWithAQuorumOfSignaturesCompletes(t *testing.T) {
 			s.signApart(s.waiting(recovery.FenceFile, 0), 0, 1, 2)
 			signed := s.waiting(recovery.RecordFile, 0)
 			setDown(false, s.witnesses[0])
-			s.options.Ruling = new(ruling.Draft)
+			s.ruleInstead(new(ruling.Draft))
 			s.waiting(recovery.RecordFile, 0)
 
 			s.signApart(signed, 0, 1, 2)
 			if _, err := recovery.Run(t.Context(), s.options); err == nil || !strings.Contains(err.Error(), "different ruling") {
 				t.Fatalf("the signed record passed for that of another ruling: %v", err)
 			}
-			s.options.Ruling = a
+			s.ruleInstead(a)
 			finish(s, signed)
 			if s.recover().Record.Digest() != must(trust.ParseRecord(signed)).Digest() {
 				t.Fatal("another record was opened")

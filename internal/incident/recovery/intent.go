@@ -111,7 +111,7 @@ func (q *request) checkIntended(drafted ruling.Draft) error {
 	if file := q.fileDecides(); file != "" && q.irregular != "" && file != q.irregular {
 		return fmt.Errorf(`the ruling's file has "irregular": %q, and --irregular says %s: leave one of them out`, file, q.irregular)
 	}
-	intended := q.intent.Ruling
+	intended := q.withoutNeedlessAdoption(q.intent.Ruling)
 	isEmpty := changedRuling(ruling.Draft{}, drafted) == ""
 	switch what := changedRuling(intended, drafted); {
 	case what == "":

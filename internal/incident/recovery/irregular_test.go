@@ -196,7 +196,8 @@ func TestKeepCoversNoChangeThatTheLastListLeftOutOrNobodyRead(t *testing.T) {
 			l.save(l.in)
 			l.purpose = audit.ForOperator
 			look(l, theft.Index)
-			l.options.Ruling, l.options.Irregular = new(ruling.Draft), findings.Keep
+			l.ruleInstead(new(ruling.Draft))
+			l.options.Irregular = findings.Keep
 			if _, f := l.refused(findings.UndecidedIrregular); !lists(f.Irregular, theft.Index) || l.fencedAgain() {
 				t.Errorf("the refusal lists %+v; fenced: %t", f.Irregulars, l.fencedAgain())
 			}

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -89,14 +90,17 @@ func afterAFlood(t *testing.T, forge func(*scene, entry.Hash) [][]byte) (_ *scen
 }
 
 func TestAFloodThatAnEarlierRecoverySetAsideIsNoNewIncident(t *testing.T) {
+	t.Parallel()
 	for _, fresh := range []int{0, verdict.MaxListed + 500} {
-		s, _ := afterAFlood(t, func(s *scene, context entry.Hash) [][]byte {
-			return slices.Repeat([][]byte{s.forged(context, s.rename("junk"))}, fresh)
+		t.Run(fmt.Sprint(fresh), func(t *testing.T) {
+			s, _ := afterAFlood(t, func(s *scene, context entry.Hash) [][]byte {
+				return slices.Repeat([][]byte{s.forged(context, s.rename("junk"))}, fresh)
+			})
+			f := s.recover().Findings
+			if impact := explain.NewCase(f).Impact(); f.Unlisted == 0 || impact.IsEmpty() != (fresh == 0) || impact.Proven != fresh || impact.Judged != 0 {
+				t.Errorf("with %d new forgeries, and %d verdicts unlisted: %s", fresh, f.Unlisted, impact.Sentences())
+			}
 		})
-		f := s.recover().Findings
-		if impact := explain.NewCase(f).Impact(); f.Unlisted == 0 || impact.IsEmpty() != (fresh == 0) || impact.Proven != fresh || impact.Judged != 0 {
-			t.Errorf("with %d new forgeries, and %d verdicts unlisted: %s", fresh, f.Unlisted, impact.Sentences())
-		}
 	}
 }
 

@@ -65,11 +65,14 @@ func (q *request) auditor(purpose audit.Purpose) *audit.Auditor {
 
 // nextRuling is the one that a new draft is to have.
 func (q *request) nextRuling() ruling.Draft {
-	next := q.rulingOver(q.givenUp)
+	return q.withoutNeedlessAdoption(q.rulingOver(q.givenUp))
+}
+
+func (q *request) withoutNeedlessAdoption(d ruling.Draft) ruling.Draft {
 	if q.hasVerdicts {
-		next.AdoptQuarantine = entry.Hash{}
+		d.AdoptQuarantine = entry.Hash{}
 	}
-	return next
+	return d
 }
 
 // checkDraftable refuses a request from which no record may be drafted, whatever the log holds.

@@ -116,7 +116,7 @@ func TestProgressUnderARulingClearsNoChangeAfterALoss(t *testing.T) {
 	l := plantLostRemoval(t)
 	l.options.Ruling = &ruling.Draft{Void: []ruling.DraftVoid{{Index: &l.removal}}}
 	must(l.audit(t.Context()))
-	l.options.Ruling = new(ruling.Draft)
+	l.ruleInstead(new(ruling.Draft))
 	l.lose()
 	l.wantBothUntried()
 }
