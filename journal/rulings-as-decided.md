@@ -26,13 +26,14 @@ The price is one more flag for each correction by hand, a mistyped key included.
 
 ## Options that lost
 
-None of these was built. Each failed on a scene of the tests.
+Only one of these was built. Each failed on a scene of the tests.
 
 | Option | Against it |
 |---|---|
 | Count `"keep"` as no ruling | The same answer can be `"void"`, a stretch, or a second theft. |
 | Let any audit replace the tried ruling | The manual says to audit again with the decision, so the side file would pass. |
 | Keep `{}` as a withdrawal, for `audit` alone | It names nothing, so it also drops what its user has forgotten. |
+| Name a key by its first 16 digits (built, and failed a test) | A key that was mistyped in a later digit had the same name as the right one. |
 | Take back by key or entry alone | A flag left on the command line would cover the next weakening too. |
 | Let a later file reverse an entry by naming it | A stale copy that still excepts a voided theft would pass. |
 | Never inherit `--irregular` beside a file | A resumed run would drop the draft that trustees are signing. |

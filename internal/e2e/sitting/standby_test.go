@@ -18,7 +18,6 @@ import (
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -201,7 +200,7 @@ func TestAWaitingRecoveryDraftsUnderTheRulingAsItIsAmended(t *testing.T) {
 	testenv.Slow(t)
 	s := newTheft(t)
 	amended, ruling := s.rule(), s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, s.genuine))
-	s.Check(os.Remove(filepath.Join(s.AuditDir, workdir.TriedRulingFile))) // as if the amendment were drafted elsewhere
+	s.NewAttempt("waiting") // where the amendment has not been tried
 	w := s.startRecovering("--ruling", ruling, "--take-back", fmt.Sprint("void:", s.genuine), "--new-keys", s.TempDir())
 	s.Check(os.Rename(amended, ruling))
 	w.signFence()

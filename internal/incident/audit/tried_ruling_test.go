@@ -65,7 +65,7 @@ func TestADecisionIsGoneOrWeakerOnlyIfItIsTakenBackByName(t *testing.T) {
 		{`"irregular": "void"`, `"irregular": "keep"`, "irregular:void"},
 		{`"keep": [` + strings.Join(many, ",") + "]", "", "these-100:"},
 	} {
-		dir, want := t.TempDir(), strings.Replace(c.lost, "KEY", stolenKey.String()[:16], 1)
+		dir, want := t.TempDir(), strings.Replace(c.lost, "KEY", stolenKey.String(), 1)
 		give(t, dir, c.old, Given{})
 		lost := give(t, dir, c.next, Given{})
 		if len(lost) != min(1, len(want)) || !strings.HasPrefix(strings.Join(lost, ""), want) {

@@ -26,10 +26,8 @@ func stretchItem(s *rules.Stretch) Item {
 	return Item{fmt.Sprintf("stretch:%d-%d", s.First, s.End), fmt.Sprintf("the void of the irregular changes from entry %d up to %d", s.First, s.End)}
 }
 
-// nameOf begins the name of a decision on the theft. Nobody can make a key with the first 16 digits of another's.
-func (t *DraftTheft) nameOf(kind string) string {
-	return fmt.Sprintf("%s:%.16s@", kind, t.Key.String())
-}
+// nameOf begins the name of a decision on the theft. It has the whole key, since a mistyped one may differ in any digit.
+func (t *DraftTheft) nameOf(kind string) string { return fmt.Sprintf("%s:%s@", kind, t.Key) }
 
 func (t *DraftTheft) item() Item {
 	if t.From != nil {
