@@ -193,7 +193,7 @@ func refuseUndecided(f *findings.Findings, decision findings.Decision, stretch *
 		AsksAboutIrregular: true,
 	}
 	switch {
-	case inStretch && !(onlyUndated && unanswered):
+	case inStretch && (!onlyUndated || !unanswered):
 		r.WayOn = fmt.Sprintf(`"void_irregular" cannot take some that lie in its stretch, such as a lapsed transfer, and --irregular keep does not cover those. Read "irregular" in %s, and %s.`, workdir.FindingsFile, each)
 	case decision == findings.Keep && !inStretch:
 		r.WayOn = fmt.Sprintf(`--irregular keep covers only what the last audit in this directory listed. Read "irregular" in %s. Then run again to keep them too, or %s.`, workdir.FindingsFile, each)
