@@ -47,10 +47,8 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, witnessed func() 
 				return isSettled(h, b, b.Enclosing(), op)
 			}), remark.Index)
 		}
-		if found := timingOf(op, when); found != inTime {
-			if found == perhapsLate && rules.HasLapsed(op, b.MissedUntil()) {
-				found = late
-			}
+		if timingOf(op, when) != inTime { // the usual case takes no sorting
+			found := timingIn(op, b)
 			timings.Set(remark.Index, found)
 			unanswered = unanswered || found == notDated && wentUnanswered(heard)
 		}
@@ -93,14 +91,24 @@ const (
 	inTime timing = iota
 	// notDated includes a transfer in a round that few witnesses cosigned, or from before most of them joined.
 	notDated
-	// perhapsLate is a transfer around whose expiry the witnesses have thinned their checkpoints. On a quiet
-	// log the next that they retain can be days later than an honest sale, so that raises no alarm.
+	// perhapsLate is a transfer around whose expiry the witnesses have thinned their checkpoints. It may be honest, so it raises
+	// no alarm. It was saved within rules.LapseMargin of its expiry, unless they were down, or ran 0.18.0 or earlier, which thinned more.
 	perhapsLate
 	// late is one that an honest witness had not yet seen at its expiry, while too few others can have. A leader
 	// refuses a transfer rules.LapseMargin before then, so only an intruder or a stall that long can cause it.
 	late
 )
 
+// timingIn returns the timing of a transfer that b brackets.
+func timingIn(op *entry.Transfer, b *dating.Brackets) timing {
+	found := timingOf(op, b.Enclosing())
+	if found == perhapsLate && rules.HasLapsed(op, b.MissedUntil()) {
+		return late
+	}
+	return found
+}
+
+// timingOf is timingIn by a period alone, which cannot show that a transfer was late.
 func timingOf(op *entry.Transfer, logged dating.Period) timing {
 	switch {
 	case !logged.Before.IsZero() && !rules.HasLapsed(op, logged.Before):

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 
@@ -45,26 +44,37 @@ func (h *history) rows(q clock.Query, match matcher) ([]clock.Row, error) {
 	return q.Select(all), nil
 }
 
-// rows marks as adjacent those of the first tier that follow each other in size and in the file.
+// A slotted is a row, and where its ring holds it.
+type slotted struct {
+	clock.Row
+	slot int64
+}
+
+// rows returns the ring's checkpoints that match, each once and in order.
 func (r *ring) rows(match matcher) ([]clock.Row, error) {
 	info, err := r.file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	rows := make([]clock.Row, 0, info.Size()/slotSize)
-	slots := map[uint64]int64{} // by size
+	all := make([]slotted, 0, info.Size()/slotSize)
 	err = r.scan(func(slot int64, p retained) {
-		if !match(p.number()) {
-			return
-		}
-		rows = append(rows, clock.Row{Tree: p.tree, Time: p.time, Epoch: uint32(p.epoch)})
-		if r.period == 0 {
-			slots[p.tree.Size] = slot
-		}
+		all = append(all, slotted{clock.Row{Tree: p.tree, Time: p.time, Epoch: uint32(p.epoch)}, slot})
 	})
-	slices.SortFunc(rows, func(a, b clock.Row) int { return cmp.Compare(a.Tree.Size, b.Tree.Size) })
-	for i := 1; i < len(rows) && r.period == 0; i++ {
-		rows[i].Adjacent = slots[rows[i].Tree.Size] == (slots[rows[i-1].Tree.Size]+1)%r.slots
+	slices.SortFunc(all, func(a, b slotted) int { return a.Number().Compare(b.Number()) })
+	rows := make([]clock.Row, 0, len(all))
+	var before, copies []slotted // a checkpoint before a quiet spell can be in two slots
+	for ; len(all) > 0; all, before = all[len(copies):], copies {
+		for copies = all[:1]; len(copies) < len(all) && all[len(copies)].Number() == all[0].Number(); {
+			copies = all[:len(copies)+1]
+		}
+		row := copies[0].Row
+		for _, earlier := range before {
+			row.Adjacent = row.Adjacent || match(earlier.Number()) &&
+				slices.ContainsFunc(copies, func(later slotted) bool { return r.adjoins(earlier.slot, later.slot) })
+		}
+		if match(row.Number()) {
+			rows = append(rows, row)
+		}
 	}
 	return rows, err
 }
@@ -77,6 +87,8 @@ func mergeRows(finer, coarser []clock.Row) []clock.Row {
 		var next clock.Row
 		if len(coarser) == 0 || len(finer) > 0 && finer[0].Tree.Size <= coarser[0].Tree.Size {
 			next, finer = finer[0], finer[1:]
+			// The finer tier may have lost the row before, which the coarser has.
+			next.Adjacent = next.Adjacent || len(coarser) > 0 && coarser[0].Number() == next.Number() && coarser[0].Adjacent
 		} else {
 			next, coarser = coarser[0], coarser[1:]
 			next.Adjacent = next.Adjacent || len(finer) > 0 && finer[0].Adjacent

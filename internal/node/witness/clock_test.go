@@ -65,8 +65,9 @@ func TestClockGivesEveryRowOverManyPages(t *testing.T) {
 		if last := rows[len(rows)-1]; last.Time != 3600*hours || last.Tree != l.Tree(want[hours]) || !last.Adjacent {
 			t.Errorf("the last row is %+v", last)
 		}
-		if skip == 0 && slices.ContainsFunc(rows[:hours-3600], func(r clock.Row) bool { return r.Adjacent }) {
-			t.Error("a row of a thinned tier claims that nothing is missing before it")
+		const inFinerTiers = 8640 / 2 // there each follows a quiet spell, and takes two slots
+		if skip == 0 && slices.ContainsFunc(rows[:hours-inFinerTiers], func(r clock.Row) bool { return r.Adjacent }) {
+			t.Error("a row of the hours claims that nothing is missing before it")
 		}
 	}
 }

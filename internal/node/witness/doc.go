@@ -162,6 +162,9 @@
 // next slot to write follows the one with the highest checkpoint number. After six years the directory takes 7.77
 // MiB, without holds (`go test ./internal/node/witness -run YearsOfVotes -years 6 -v`, on a simulated clock).
 //
+// If a whole period has no checkpoint, the three thinned rings also keep the last one before it. That goes in the
+// slot after the first one since, to say that none lies between them, and the next write leaves it there.
+//
 // A standing is `cadastre standing v1` and a newline, a sequence number (8), the record's digest (32), the term
 // (8), Voted's size (8), root (32) and log signature (64), Last as a slot, the escrowed note after its length (4),
 // and a CRC-32C. The good one with the higher number counts. Nothing is signed before it is on disk, but a power

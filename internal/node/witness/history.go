@@ -22,6 +22,8 @@ import (
 
 // A tier keeps the first checkpoint of each period, in a ring of slots. Only the
 // first tier can be flushed by a flood of checkpoints; the others go by the clock.
+// They spend the slot of a period that has none on the last checkpoint before it. Otherwise
+// an entry from before a quiet spell could not be told from one that came at its end.
 type tier struct {
 	name   string
 	period int64 // seconds; 0 keeps every checkpoint
@@ -82,12 +84,38 @@ func decodeSlot(b *[slotSize]byte) (retained, bool) {
 }
 
 // A ring is one tier's file. Checkpoint numbers only rise, so the file needs no
-// header: the next slot is the one after the highest number.
+// header: the next slot is the one after the highest number, and any that adjoins it.
 type ring struct {
 	tier
 	file *os.File
 	next int64
 	last retained
+}
+
+// adjoins reports whether the slots of two neighbouring checkpoints say that the witness cosigned none between them.
+// A thinned tier says so by holding them in reverse. No lost or torn write can make that order, and a release
+// that knows nothing of it reads both slots as any others.
+func (r *ring) adjoins(earlier, later int64) bool {
+	if r.period > 0 {
+		earlier, later = later, earlier
+	}
+	return later == (earlier+1)%r.slots
+}
+
+// findEnd sets last and next by the file.
+func (r *ring) findEnd() error {
+	var second checkpoint.Number
+	err := r.scan(func(slot int64, p retained) {
+		if r.last.number().Less(p.number()) {
+			second, r.last, r.next = r.last.number(), p, (slot+1)%r.slots
+		} else if second.Less(p.number()) {
+			second = p.number()
+		}
+	})
+	if p, ok := r.read(r.next); ok && r.period > 0 && p.number() == second {
+		r.next = (r.next + 1) % r.slots
+	}
+	return err
 }
 
 // scan visits the good slots. It may run beside a write: that slot fails its CRC.
@@ -120,6 +148,8 @@ func (r *ring) read(slot int64) (retained, bool) {
 type history struct {
 	rings     [len(tiers)]ring
 	simulated bool // sync at close only
+	// lost says that the first tier may lack checkpoints that came after its last.
+	lost bool
 
 	sampling sync.Mutex
 	places   []place // kept between samples, to spare the collector
@@ -133,11 +163,7 @@ func openHistory(dir string, simulated bool) (*history, error) {
 		var err error
 		r.file, err = durable.OpenFile(filepath.Join(dir, t.name), 0o644)
 		if err == nil {
-			err = r.scan(func(slot int64, p retained) {
-				if r.last.number().Less(p.number()) {
-					r.last, r.next = p, (slot+1)%r.slots
-				}
-			})
+			err = r.findEnd()
 		}
 		if err != nil {
 			return nil, errors.Join(err, h.close())
@@ -146,6 +172,7 @@ func openHistory(dir string, simulated bool) (*history, error) {
 		// be on the disk before it is cosigned as "already stored".
 		durable.Sync(r.file)
 	}
+	h.lost = h.rings[0].last.number() != h.newest().number()
 	return h, nil
 }
 
@@ -187,15 +214,61 @@ func (h *history) recent(epoch uint64, n int64) []checkpoint.Tree {
 	return trees
 }
 
-// add stores p durably as the newest checkpoint.
-func (h *history) add(p retained) error { return h.write(&h.rings[0], p) }
+// A step is the history's move to a new checkpoint.
+type step struct {
+	from, to retained
+	// direct says that the witness cosigned nothing between the two.
+	direct bool
+}
 
-// thin copies a checkpoint that add has stored to each tier in which it starts a new period.
-func (h *history) thin(p retained) (err error) {
-	for r := range h.startedBy(p) {
-		err = errors.Join(err, h.write(r, p))
+func (h *history) stepTo(p retained) step { return step{from: h.newest(), to: p, direct: !h.lost} }
+
+// add stores p durably as the newest checkpoint. The caller then thins the step, which may fail by itself.
+func (h *history) add(p retained) (step, error) {
+	s := h.stepTo(p)
+	err := h.extend(h.rings[0].next, p)
+	if err == nil {
+		h.sync(&h.rings[0])
+	}
+	return s, err
+}
+
+// extend puts p in the first tier. After a loss it leaves an empty slot, so that p does not adjoin the one before it.
+func (h *history) extend(slot int64, p retained) error {
+	r := &h.rings[0]
+	if h.lost {
+		if _, err := r.file.WriteAt(make([]byte, slotSize), r.next*slotSize); err != nil {
+			return fmt.Errorf("storing checkpoint %s: %w", p.number(), err)
+		}
+		slot = (r.next + 1) % r.slots
+	}
+	err := r.put(slot, p)
+	h.lost = h.lost && err != nil
+	return err
+}
+
+// thin copies a step that add has stored to each tier in which it starts a new period.
+func (h *history) thin(s step) (err error) {
+	for r := range h.startedBy(s.to) {
+		err = errors.Join(err, r.startPeriod(s))
+		h.sync(r)
 	}
 	return err
+}
+
+// startPeriod puts a period's first checkpoint, and the one before it if a whole period lies between them.
+func (r *ring) startPeriod(s step) error {
+	if s.from.epoch == 0 || s.to.time/r.period-s.from.time/r.period < 2 {
+		return r.put(r.next, s.to)
+	}
+	first, second := s.from, s.to
+	if s.direct {
+		first, second = second, first // see adjoins
+	}
+	if err := r.put(r.next, first); err != nil {
+		return err
+	}
+	return r.put(r.next, second)
 }
 
 // startedBy yields the tiers in which p starts a new period. Periods are compared for
@@ -214,26 +287,22 @@ func (h *history) startedBy(p retained) iter.Seq[*ring] {
 // follow is add and thin for a checkpoint that is durable elsewhere, so it waits for nothing.
 // It keeps only the last of each second, so that quick rounds do not shorten the first tier's hour.
 func (h *history) follow(p retained) error {
-	r := &h.rings[0]
+	s, r := h.stepTo(p), &h.rings[0]
 	slot := r.next
 	if p.epoch == r.last.epoch && p.time == r.last.time {
 		slot = (r.next + r.slots - 1) % r.slots
 	}
-	err := r.put(slot, p)
+	err := h.extend(slot, p)
+	h.lost = err != nil // p is cosigned all the same
 	for r := range h.startedBy(p) {
-		err = errors.Join(err, r.put(r.next, p))
+		err = errors.Join(err, r.startPeriod(s))
 	}
 	return err
 }
 
-// followAfterGap is follow where checkpoints before p may have been lost. It leaves
-// an empty slot, so that p is not taken to be adjacent to the one before it.
+// followAfterGap is follow where checkpoints before p may have been lost.
 func (h *history) followAfterGap(p retained) error {
-	r := &h.rings[0]
-	if _, err := r.file.WriteAt(make([]byte, slotSize), r.next*slotSize); err != nil {
-		return err
-	}
-	r.last.time, r.next = 0, (r.next+1)%r.slots
+	h.lost = true
 	return h.follow(p)
 }
 
@@ -241,17 +310,11 @@ func (h *history) followAfterGap(p retained) error {
 func (h *history) keepNewest() error {
 	r := &h.rings[len(h.rings)-1]
 	if p := h.newest(); p != r.last {
-		return h.write(r, p)
+		if err := r.put(r.next, p); err != nil {
+			return err
+		}
 	}
-	h.sync(r) // follow may have put it there
-	return nil
-}
-
-func (h *history) write(r *ring, p retained) error {
-	if err := r.put(r.next, p); err != nil {
-		return err
-	}
-	h.sync(r)
+	h.sync(r) // also if follow has put it there
 	return nil
 }
 
@@ -265,7 +328,9 @@ func (r *ring) put(slot int64, p retained) error {
 	if _, err := r.file.WriteAt(p.encode(), slot*slotSize); err != nil {
 		return fmt.Errorf("storing checkpoint %s: %w", p.number(), err)
 	}
-	r.last, r.next = p, (slot+1)%r.slots
+	if r.next = (slot + 1) % r.slots; !p.number().Less(r.last.number()) {
+		r.last = p
+	}
 	return nil
 }
 

@@ -3,13 +3,16 @@ package witness
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/node/witness/clock"
 )
 
 var years = flag.Int("years", 0, "drive a history through this many years of one checkpoint a second")
@@ -35,10 +38,11 @@ func newHistory(t *testing.T, dir string) *history {
 func drive(t *testing.T, h *history, from, to, clock int64) {
 	for second := from; second < to; second++ {
 		p := retained{epoch: 1, tree: checkpoint.Tree{Size: uint64(second)}, time: clock + second}
-		if err := h.add(p); err != nil {
+		step, err := h.add(p)
+		if err != nil {
 			t.Fatal(err)
 		}
-		if err := h.thin(p); err != nil {
+		if err := h.thin(step); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -172,4 +176,100 @@ func TestYearsOfOneCheckpointASecond(t *testing.T) {
 	if *years <= 6 && diskUse(t, dir) > 8<<20 {
 		t.Error("over 8 MiB")
 	}
+}
+
+// follows gives a history one checkpoint at each of these hours, with the sizes from first on.
+func follows(t *testing.T, h *history, first uint64, hours ...float64) {
+	for i, hour := range hours {
+		if err := h.follow(retained{epoch: 1, tree: checkpoint.Tree{Size: first + uint64(i)}, time: start + int64(hour*3600)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// wantRows takes the sizes of a ring's rows, each with a + before it if it is adjacent.
+func wantRows(t *testing.T, r *ring, want string) {
+	t.Helper()
+	rows, err := r.rows(func(checkpoint.Number) bool { return true })
+	var got []string
+	for _, row := range rows {
+		got = append(got, fmt.Sprint(map[bool]string{true: "+"}[row.Adjacent], row.Tree.Size))
+	}
+	if err != nil || strings.Join(got, " ") != want {
+		t.Errorf("the ring %s has %v, want %s: %v", r.name, got, want, err)
+	}
+}
+
+func TestAQuietSpellKeepsTheCheckpointBeforeItInASlotThatItFreed(t *testing.T) {
+	dir := t.TempDir()
+	follows(t, newHistory(t, dir), 1, 0, 0.1, 0.2, 2, 4)
+	h := newHistory(t, dir)
+	follows(t, h, 6, 4.1, 5, 5.1, 5.2, 7)
+	wantRows(t, &h.rings[3], "1 3 +4 +5 7 9 +10")
+	if used := h.rings[3].next; used != 8 {
+		t.Errorf("eight hours take %d slots", used)
+	}
+}
+
+// Releases up to 0.18.0 write on from the highest checkpoint, and keep only the first of each period.
+func TestAnEarlierReleasesWritesMakeNoRowAdjacent(t *testing.T) {
+	dir := t.TempDir()
+	h := newHistory(t, dir)
+	follows(t, h, 1, 0, 0.1, 2, 2.1, 4)
+	for i, size := range []uint64{8, 12} {
+		if err := h.rings[3].put(4+int64(i), retained{epoch: 1, tree: checkpoint.Tree{Size: size}, time: start + 3600*int64(size)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	wantRows(t, &newHistory(t, dir).rings[3], "1 2 +3 5 8 12")
+}
+
+func TestNoRowIsAdjacentAcrossCheckpointsThatWereLost(t *testing.T) {
+	for name, lose := range map[string]func(*testing.T, string, *history) *history{
+		"a power cut took them from every ring": func(t *testing.T, _ string, h *history) *history {
+			if err := h.followAfterGap(retained{epoch: 1, tree: checkpoint.Tree{Size: 4}, time: start + 3*3600}); err != nil {
+				t.Fatal(err)
+			}
+			return h
+		},
+		"a power cut took them from the first ring": func(t *testing.T, dir string, h *history) *history {
+			follows(t, h, 3, 0.1, 0.11)
+			if err := h.rings[0].file.Truncate(2 * slotSize); err != nil {
+				t.Fatal(err)
+			}
+			h = newHistory(t, dir)
+			follows(t, h, 5, 3)
+			return h
+		},
+		"the disk refused them": func(t *testing.T, _ string, h *history) *history {
+			file := h.rings[0].file
+			h.rings[0].file = nil
+			if h.follow(retained{epoch: 1, tree: checkpoint.Tree{Size: 3}, time: start + 361}) == nil {
+				t.Fatal("the write did not fail")
+			}
+			h.rings[0].file = file
+			follows(t, h, 5, 3)
+			return h
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			h := newHistory(t, dir)
+			follows(t, h, 1, 0, 0.05)
+			rows, err := lose(t, dir, h).rows(clock.Query{}, func(checkpoint.Number) bool { return true })
+			if err != nil || rows[len(rows)-1].Adjacent {
+				t.Errorf("the rows are %+v: %v", rows, err)
+			}
+		})
+	}
+}
+
+func TestAQuietSpellAtTheEndOfARingIsKeptAcrossARestart(t *testing.T) {
+	dir := t.TempDir()
+	h := newHistory(t, dir)
+	h.rings[1].next = h.rings[1].slots - 2
+	follows(t, h, 1, 0, 0.001, 1)
+	h = newHistory(t, dir)
+	follows(t, h, 4, 1.02)
+	wantRows(t, &h.rings[1], "1 2 +3 4")
 }

@@ -212,10 +212,11 @@ func (s *Store) writeCosigned(g *gate.Gate, p retained, moved bool) error {
 	if err := s.saveTerm(g); err != nil || !moved {
 		return err
 	}
-	if err := s.history.add(p); err != nil {
+	step, err := s.history.add(p)
+	if err != nil {
 		return err
 	}
-	s.noteHistory(s.history.thin(p))
+	s.noteHistory(s.history.thin(step))
 	return nil
 }
 
