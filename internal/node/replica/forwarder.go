@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/node/replica/consensus"
+	"meridian.example/cadastre/internal/node/server"
 )
 
 // A forwarder takes the outbox's parcels to the leader, and brings back its decisions.
@@ -27,6 +29,33 @@ type forwarder struct {
 	// sender and lostCalls go into each [attempt].
 	sender    uint64
 	lostCalls atomic.Uint64
+	// groupsTerm is a term whose leader is known to admit a group whole.
+	groupsTerm atomic.Uint64
+}
+
+// loneBatchPath is a call that 0.14.0 serves, and no later release.
+const loneBatchPath = "/replica/submit"
+
+var errNoGroups = errors.New("the leader runs release 0.14.0, which could save only a part of a group: upgrade it, and send the changes again")
+
+// checkGroups returns why a batch's groups may not go to a leader, or nil. Release 0.14.0 takes a parcel
+// with a group like any later one, and then admits its changes one by one. Only its other calls give it away.
+func (c *forwarder) checkGroups(ctx context.Context, to consensus.Status, batch []server.Submission) error {
+	if to.Leader == c.group.Self() || c.groupsTerm.Load() == to.Term || !hasGroup(batch) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(to.Reign, cancel)()
+	_, err := c.group.Client(to.Leader).Call(ctx, loneBatchPath, nil) // with no changes, so it has no effect
+	if errors.Is(err, peer.ErrNoSuchCall) {
+		c.groupsTerm.Store(to.Term)
+		return nil
+	}
+	if _, unanswered := errors.AsType[*url.Error](err); unanswered {
+		return errNotLeading
+	}
+	return errNoGroups
 }
 
 func (c *forwarder) deliver(requests []*request, admitted func()) {

@@ -45,6 +45,16 @@ func groupsIn(batch []server.Submission) iter.Seq2[int, int] {
 	}
 }
 
+// hasGroup reports whether any two of a batch's changes must be admitted together.
+func hasGroup(batch []server.Submission) bool {
+	for first, end := range groupsIn(batch) {
+		if end-first > 1 {
+			return true
+		}
+	}
+	return false
+}
+
 // formGroups gives each of a batch's grouped submissions its group.
 func (b *pendingBatch) formGroups(batch []server.Submission) {
 	for first, end := range groupsIn(batch) {

@@ -3,12 +3,15 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/node/replica/consensus"
 	"meridian.example/cadastre/internal/node/replica/lead"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
@@ -253,5 +256,45 @@ func TestAReplicaThatCatchesUpInMidReplyCallsAWholeGroupSaved(t *testing.T) {
 		if result.Outcome != api.Saved {
 			t.Errorf("change %d is %s: %s", i, result.Outcome, result.Reason)
 		}
+	}
+}
+
+func TestALeaderThatWouldSaveAPartOfAGroupIsNotSentOne(t *testing.T) {
+	for name, isOld := range map[string]bool{"0.14.0": true, "a later release": false} {
+		t.Run(name, func(t *testing.T) {
+			g := newRegistry(t, 3)
+			saved := g.fresh()
+			g.hold(g.save(0, saved))
+			from, other := g.leading(), g.follower()
+			group := g.at(other).group
+			g.stop(other)
+			var parcels, questions atomic.Int32
+			mux, ended := http.NewServeMux(), make(chan error)
+			mux.HandleFunc(parcelPath, func(http.ResponseWriter, *http.Request) { parcels.Add(1) })
+			mux.HandleFunc(closedPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, nil) })
+			mux.HandleFunc("/replica/submit", func(w http.ResponseWriter, r *http.Request) {
+				if questions.Add(1); isOld {
+					http.Error(w, "no changes", http.StatusBadRequest)
+				} else {
+					http.NotFound(w, r)
+				}
+			})
+			listener := g.listenAt(g.peers[other].Addr)
+			go func() { ended <- group.Serve(t.Context(), listener, mux, g.logger()) }()
+			t.Cleanup(func() { check(t, <-ended) })
+			ask := func(batch ...server.Submission) []decision {
+				return g.at(from).ask(t.Context(), consensus.Status{Leader: group.Self(), Term: 1, Reign: t.Context()}, batch, submitTimeout)
+			}
+			g.eventually("a change in no group is sent", func() bool { ask(g.fresh()); return parcels.Load() > 0 })
+			parcels.Store(0)
+			ask(inGroup(1, g.fresh(), g.fresh())...)
+			d := ask(inGroup(1, saved, g.fresh())...)
+			switch {
+			case !isOld && (parcels.Load() != 2 || questions.Load() != 1):
+				t.Errorf("two groups make %d parcels and %d questions", parcels.Load(), questions.Load())
+			case isOld && (parcels.Load() > 0 || d[0].Outcome != api.Saved || d[1].Outcome != api.Refused || !d[1].Retry || d[1].Again):
+				t.Errorf("it is sent %d groups, and the decisions are %+v", parcels.Load(), d)
+			}
+		})
 	}
 }

@@ -237,7 +237,7 @@ func (r *Replica) assemble() {
 	r.forwarder = &forwarder{group: group, decideHere: intake.decideParcel, limit: progress.submitLimit, raftStatus: r.raftStatus, sender: rand.Uint64()}
 	r.submitter = &submitter{
 		progress: progress, group: group, finder: finder, intake: intake, metrics: r.metrics, raftStatus: r.raftStatus, momentOf: r.momentOf,
-		outbox: &outbox{deliver: r.forwarder.deliver, roundTrip: group.RoundTrip},
+		outbox: &outbox{deliver: r.forwarder.deliver, roundTrip: group.RoundTrip}, checkGroups: r.forwarder.checkGroups,
 	}
 	r.dropped = &droppedRounds{dir: filepath.Join(cfg.Dir, droppedDir), archive: r.archive}
 	r.lost = &lostRounds{archive: r.archive, group: group, web: r.web, dropped: r.dropped, limits: &r.limits, copyURLs: r.copies.urls}

@@ -46,6 +46,8 @@ type submitter struct {
 	raftStatus func() consensus.Status
 	momentOf   func(term uint64) lead.Moment
 	questions  singleflight.Group
+	// checkGroups is the forwarder's.
+	checkGroups func(context.Context, consensus.Status, []server.Submission) error
 	// ended is set once the replica has left Raft, and only answers the requests that are under way.
 	ended atomic.Bool
 	// owed counts the open requests that came before leaving was set.
@@ -253,6 +255,12 @@ func (u *submitter) patience(began time.Time, starting bool) time.Duration {
 func (u *submitter) ask(ctx context.Context, status consensus.Status, batch []server.Submission, patience time.Duration) []decision {
 	if refusal := u.askIfClosed(ctx, status, patience); refusal != nil {
 		return u.finder.refuseAll(ctx, batch, *refusal)
+	}
+	if err := u.checkGroups(ctx, status, batch); err != nil {
+		if slices.ContainsFunc(batch, u.finder.isOpen) { // it cannot be refused, so it is asked about again
+			err = errNotLeading
+		}
+		return u.finder.refuseAll(ctx, batch, undone(err))
 	}
 	for {
 		if decisions := u.outbox.send(ctx, status, batch); decisions != nil {
