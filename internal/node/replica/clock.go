@@ -18,14 +18,6 @@ import (
 // The bounds are far apart if the witnesses were slow to answer.
 type clockReading struct {
 	at, earliest, latest time.Time
-	wall                 time.Time // at, without its monotonic part
-}
-
-// holds reports whether there is a reading, and the time since is known. The monotonic clock stands still
-// while the machine is suspended, and the wall clock may be set, so neither is believed against the other.
-func (c *clockReading) holds() bool {
-	now := time.Now()
-	return c != nil && (now.Sub(c.at)-now.Sub(c.wall)).Abs() < time.Second
 }
 
 // correct returns the time nearest to now that fits the reading.
@@ -46,7 +38,7 @@ func (c clockReading) correct(now time.Time) time.Time {
 func (l *leader) readClocks(note *checkpoint.Signed) {
 	now := time.Now()
 	earliest, latest := l.asking.Load().Time(note, now)
-	l.clocks.Store(&clockReading{at: now, wall: now.Round(0), earliest: earliest, latest: latest})
+	l.clocks.Store(&clockReading{at: now, earliest: earliest, latest: latest})
 }
 
 // witnessedNow returns the time by the witnesses' clocks. Admission goes by it, as the audit
@@ -76,13 +68,10 @@ func (p *progress) witnessedAtLeast() time.Time {
 	return p.published.Load().WitnessedAtLeast(time.Now())
 }
 
-// askTime is witnessedNow without the guess. A leader that has had no quorum since it began or was suspended, and in a
-// fenced epoch never will, goes by the dates on the witnesses' replies. Those are not signed, and may be a
-// proxy's. So only a new hold is dated by them, and never before the time that the witnesses have signed.
+// askTime is witnessedNow without the guess. A leader may have had no quorum since it began, and in a fenced epoch never will.
+// Nor can it tell how old its reading is, since its clocks may have stood still. So it asks the witnesses.
+// Their replies are not signed, so only a new hold is dated by them, and never before the time that they have signed.
 func (l *leader) askTime(ctx context.Context) (time.Time, error) {
-	if l.clocks.Load().holds() {
-		return l.witnessedNow(), nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, drainFor)
 	defer cancel()
 	group, began := l.line.Load().tip().epoch().Config.Witnesses, time.Now()
@@ -96,7 +85,7 @@ func (l *leader) askTime(ctx context.Context) (time.Time, error) {
 	dates := slices.SortedFunc(maps.Values(poll.Replies), time.Time.Compare)
 	date := dates[len(dates)-group.Credible()] // which liars can move neither way
 	now := clockReading{at: began, earliest: date, latest: date.Add(time.Since(began) + time.Second)}.correct(time.Now())
-	if least := l.witnessedAtLeast(); least.After(now) {
+	if least := l.holdsEndBy(); least.After(now) {
 		return least, nil
 	}
 	return now, nil

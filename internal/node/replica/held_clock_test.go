@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,14 +74,46 @@ func TestALeaderThatWasSuspendedDatesNoHoldEarly(t *testing.T) {
 	g.intercept.Store(new(func(_ string, r *http.Request) bool { return !shows(r) }))
 	l := g.at(0).leader.Load()
 	g.eventually("the leader gets no quorum", func() bool { _, problem := l.standing(); return problem != nil })
-	// Every clock has moved on, but for the leader's monotonic one.
-	g.setWitnessesAhead(slept)
-	reading := *l.clocks.Load()
-	reading.wall = reading.wall.Add(-slept)
-	l.clocks.Store(&reading)
+	g.setWitnessesAhead(slept) // a virtual machine's pause stops both of its clocks, so nothing on it shows this
 	g.placeHold("AS7", 2*time.Hour)
 	g.silence()
 	g.wantRefused(sale, "a theft")
+}
+
+// behindProxies has each witness's replies about holds pass through edit.
+func (g *registry) behindProxies(edit func(header http.Header, reply map[string]json.RawMessage)) {
+	g.answerFor.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		for _, member := range g.chain.Current().Config.Witnesses.Members {
+			if r.URL.Path == "/holds" && strings.HasSuffix(member.URL, r.Host) {
+				got, reply := httptest.NewRecorder(), map[string]json.RawMessage{}
+				g.witnesses[member.Name].Handler().ServeHTTP(got, r)
+				_ = json.Unmarshal(got.Body.Bytes(), &reply) // a refusal shows in the status
+				w.Header().Set("Date", got.Header().Get("Date"))
+				edit(w.Header(), reply)
+				w.WriteHeader(got.Code)
+				writeJSON(w, reply)
+				return true
+			}
+		}
+		return false
+	}))
+}
+
+func TestAHoldIsDatedByTheWitnessesThemselves(t *testing.T) {
+	for name, edit := range map[string]func(http.Header, map[string]json.RawMessage){
+		"behind proxies that share the leader's slow clock": func(header http.Header, _ map[string]json.RawMessage) { header.Del("Date") }, // so the server sets it
+		"of a release that has the time only in the header": func(_ http.Header, reply map[string]json.RawMessage) { delete(reply, "time") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newRegistry(t, 1)
+			sale := g.sale("AS7")
+			g.behindProxies(edit)
+			g.restartWithoutQuorum(func() { g.setWitnessesAhead(3 * time.Hour) })
+			g.placeHold("AS7", 2*time.Hour)
+			g.silence()
+			g.wantRefused(sale, "a theft")
+		})
+	}
 }
 
 // The dates on the witnesses' replies are not signed, and may come from proxies that share the leader's slow clock.

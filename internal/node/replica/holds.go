@@ -158,10 +158,9 @@ func (l *leader) hold(ctx context.Context, request operator.Holding) (*operator.
 			return list, err
 		})
 	}
-	guessed := !l.clocks.Load().holds()
-	reply, err := place(l.witnessedNow(), guessed)
+	reply, err := place(l.witnessedNow(), true)
 	// The hold is in force at once, even with the witnesses away, but a guess shortens none, and is not confirmed.
-	if guessed && err == nil {
+	if err == nil {
 		var now time.Time
 		if now, err = l.askTime(ctx); err == nil && now.Add(request.For).Sub(placed.Until).Abs() > 2*time.Second {
 			reply, err = place(now, false)

@@ -132,7 +132,8 @@
 // A request has a `nonce`, the `epoch` and `number` that the sender knows as `have`, and may `offer` a list. The
 // reply has those that the witness then `keeps`, its `list` if that is later than `have`, and its `signature` of
 // SHA-256 of the lines `cadastre holds kept v1`, the registry's identity, the nonce, the epoch and the number.
-// With `former`, the reply is of the list that the last recovery voided, if the witness still has that.
+// Its `time`, in Unix seconds, is not signed. With `former`, the reply is of the list that the last recovery
+// voided, if the witness still has that.
 //
 // # What a witness keeps
 //

@@ -148,6 +148,9 @@ func (w *Witness) holds(rw http.ResponseWriter, r *http.Request) ([]byte, error)
 		return nil, err
 	}
 	rw.Header().Set("Content-Type", "application/json")
-	rw.Header().Set("Date", w.config.Now().UTC().Format(http.TimeFormat)) // a new leader dates a hold by it
+	// A leader dates a hold by the time in the body, which no proxy replaces. One of 0.18.0 or earlier reads the header.
+	now := w.config.Now()
+	reply.Time = now.Unix()
+	rw.Header().Set("Date", now.UTC().Format(http.TimeFormat))
 	return json.Marshal(reply)
 }

@@ -3,6 +3,8 @@ package cosign
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"slices"
@@ -38,14 +40,24 @@ func (c *Collector) Time(note *checkpoint.Signed, now time.Time) (earliest, late
 	return lower[at], upper[at]
 }
 
-// Date returns the time in the header of a witness's reply, rounded down to a second. Nobody signs that, but
-// every release gives it, also in a fenced epoch. The call asks for holds later than any, so it has no effect.
+// Date returns the time on a witness's clock, rounded down to a second. Nobody signs that, but a witness
+// gives it also in a fenced epoch. The call asks for holds later than any, so it has no effect.
 func (c *Client) Date(ctx context.Context, to trust.Cosigner) (time.Time, error) {
 	body, _ := json.Marshal(gate.HoldsRequest{Have: gate.Edition{Epoch: math.MaxUint64}}) // none of its types can fail
 	resp, err := c.request(ctx, to, call{path: "/holds", body: body})
 	if err != nil {
 		return time.Time{}, err
 	}
-	_ = resp.Body.Close() // only the header matters
-	return http.ParseTime(resp.Header.Get("Date"))
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK { // the reply may be a proxy's own
+		return time.Time{}, fmt.Errorf("it answers %s", resp.Status)
+	}
+	var reply gate.HoldsReply
+	if err := json.NewDecoder(io.LimitReader(resp.Body, gate.MaxHoldMessage)).Decode(&reply); err != nil {
+		return time.Time{}, fmt.Errorf("its reply is garbage: %w", err)
+	}
+	if reply.Time == 0 { // an earlier release has it only in the header, which a proxy may have replaced
+		return http.ParseTime(resp.Header.Get("Date"))
+	}
+	return time.Unix(reply.Time, 0), nil
 }

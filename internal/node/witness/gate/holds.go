@@ -83,6 +83,8 @@ type HoldsReply struct {
 	Keeps     Edition       `json:"keeps"`
 	List      *HoldList     `json:"list,omitempty"`
 	Signature sig.Signature `json:"signature"`
+	// Time is the witness's clock, in Unix seconds. It is not signed, and releases up to 0.18.0 leave it out.
+	Time int64 `json:"time,omitempty"`
 }
 
 // Reply answers req for a witness that keeps a list, or nil.
