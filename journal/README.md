@@ -3,7 +3,7 @@
 Each entry records a design decision: the problem, the options tried with their figures, and why one was chosen.
 An entry describes the code of its day, under the names of its day. The [manual](../README.md#documentation) describes the product now.
 
-Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experiments were kept only under the tags `sorted-sum` and
+Commits are named by their hashes. Those between 0.17.0 and 0.18.0 were lost, and their work is 50a2b98a. The baseline for speed is f0f8fe5. Two experiments were kept only under the tags `sorted-sum` and
 `reserved-tombstones`, which are lost, so their figures in [signatures](signatures.md) and [replay](replay.md) cannot be reproduced.
 "The design" is the plan from which the first version was built. It is not in the repository, and an entry that departs from it says what it asked.
 
@@ -245,3 +245,9 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Rewinds: recovering from a backup that is older than the latest record](rewinds.md)
 - [A ruling is what people decided](rulings-as-decided.md)
 - [Whose keys count at a node](whose-keys-count.md)
+- [A feed for readers that go by dates](feeds-for-readers-by-date.md)
+- [Which limits of 0.18.0 were bugs](known-issues-of-0.18.md)
+- [Withholding a document whose erasure was given up](lost-erasures.md)
+- [The page signs only against what it showed](page-signs-against-what-it-showed.md)
+- [Dating an entry beside a quiet spell](quiet-spells.md)
+- [What a founding and a run were given](what-a-run-was-given.md)

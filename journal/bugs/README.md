@@ -8,6 +8,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [256-checkpoints-still-force-a-round](256-checkpoints-still-force-a-round.md) | After 256 checkpoints, a round that no witness signed was again the only choice |
 | [a-notices-draft-is-said-to-have-chosen-none](a-notices-draft-is-said-to-have-chosen-none.md) | A notice's draft of a sale was said to have chosen to drop no assignment |
 | [a-numeric-handle-is-taken-for-an-as-number](a-numeric-handle-is-taken-for-an-as-number.md) | A numeric handle was taken for an AS number in silence |
+| [a-roll-waits-twice-for-frozen-cosigners](a-roll-waits-twice-for-frozen-cosigners.md) | A recovery waited twice for frozen cosigners before its fence |
 | [a-slow-watch-fetches-its-chunks-twice](a-slow-watch-fetches-its-chunks-twice.md) | A watch on a slow link fetched much of the log twice |
 | [a-starved-node-fails-the-test-of-faulty-ones](a-starved-node-fails-the-test-of-faulty-ones.md) | The test of faulty nodes failed on a starved machine |
 | [absent-extent-gets-a-give-up](absent-extent-gets-a-give-up.md) | A proxy's 404 for one path got a saved round offered for giving up |
@@ -49,12 +50,15 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [bogus-abandoned-line-passes-unsaved-round](bogus-abandoned-line-passes-unsaved-round.md) | One made-up `abandoned` line got an unsaved round past `trustee check` |
 | [branch-a-hole-lets-an-unsaved-branch-be-cut-at](branch-a-hole-lets-an-unsaved-branch-be-cut-at.md) | A branch in a hole was offered as a cut |
 | [brim-stored-documents-take-the-logs-room](brim-stored-documents-take-the-logs-room.md) | With no mirrors, nearly full replicas stay out of Raft after an erasure and a restart |
+| [busy-worker-is-taken-for-cut-off](busy-worker-is-taken-for-cut-off.md) | A busy worker is taken for cut off, and its work is done again |
 | [cascaded-key-passes-while-verdicts-are-late](cascaded-key-passes-while-verdicts-are-late.md) | While verdicts were late, a key that stemmed from a stolen one counted as the holder's own |
+| [cases-audit-waits-for-one-silent-mirror](cases-audit-waits-for-one-silent-mirror.md) | One silent mirror holds up an audit, and the end of a recovery, for 15 s |
 | [catch-up-starts-over-when-a-connection-breaks](catch-up-starts-over-when-a-connection-breaks.md) | A catch-up never ended on a link that broke once in every chunk |
 | [certificate-vouches-for-a-rival-opening](certificate-vouches-for-a-rival-opening.md) | After a `rival-opening` ruling, `verify` says that every saved update is in the head |
 | [changed-reason-is-ignored](changed-reason-is-ignored.md) | A changed `--reason` was silently ignored once the fence was drafted |
 | [check-left-given-up-entries-out-of-the-effect](check-left-given-up-entries-out-of-the-effect.md) | A trustee's check left given-up entries out of the effect |
 | [check-refuses-the-ruling-that-keeps-all](check-refuses-the-ruling-that-keeps-all.md) | One lying mirror made `trustee check` call every possible record wrong |
+| [check-signs-before-a-slow-witness-shows-a-rival](check-signs-before-a-slow-witness-shows-a-rival.md) | A check signs before a slow witness shows a rival record |
 | [chosen-size-adopts-another-round](chosen-size-adopts-another-round.md) | A ruling that chose one round in doubt applied any other of its size |
 | [clerk-explain-drops-a-certified-exception](clerk-explain-drops-a-certified-exception.md) | `explain --rule stolen` undid a sale that an earlier recovery had ruled genuine |
 | [clerk-old-certificate-passes-an-undone-answer](clerk-old-certificate-passes-an-undone-answer.md) | `verify` passed a saved answer or history with an outdated certificate |
@@ -126,14 +130,24 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [client-withdraw-believes-a-history](client-withdraw-believes-a-history.md) | A replica that hid a sale got status 0 for withdrawing it |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
 | [clients-export-goes-back-behind-its-last-run](clients-export-goes-back-behind-its-last-run.md) | `export` went back behind its own last run |
+| [clients-feed-advises-a-watch-that-shows-nothing](clients-feed-advises-a-watch-that-shows-nothing.md) | The command that a feed advised showed nothing of the past |
+| [clients-feed-hides-what-a-cut-gave-up](clients-feed-hides-what-a-cut-gave-up.md) | A feed did not say that a recovery had cut the log |
+| [clients-filter-is-empty-for-a-foreign-set-with-a-depth](clients-filter-is-empty-for-a-foreign-set-with-a-depth.md) | `bgpq4 -S` with `-L` or `EXCEPT` got an empty filter for a foreign set |
 | [clients-record-create-overwrites-another-customer](clients-record-create-overwrites-another-customer.md) | `record create` replaced another customer's values |
 | [clients-rerun-after-an-unrelated-change-undoes-a-colleague](clients-rerun-after-an-unrelated-change-undoes-a-colleague.md) | A rerun after any saved change undid a colleague's |
+| [clients-set-edits-silence-every-holders-feed](clients-set-edits-silence-every-holders-feed.md) | One member's edits of a large AS set froze every feed |
 | [clients-sync-publishes-a-withdrawn-row](clients-sync-publishes-a-withdrawn-row.md) | `record sync` published a row that had been taken out of the file |
 | [clients-verify-passes-a-whois-answer-with-blanked-lines](clients-verify-passes-a-whois-answer-with-blanked-lines.md) | `verify` passed a WHOIS answer whose lines a terminal hid |
+| [clients-watch-from-0-with-relist-drops-imported-numbers](clients-watch-from-0-with-relist-drops-imported-numbers.md) | A watch from 0 with --relist watched no imported numbers |
+| [clients-watch-of-two-misses-changes-after-a-cut](clients-watch-of-two-misses-changes-after-a-cut.md) | After a cut, a watch of two holders skipped one holder's changes |
+| [clients-whois-lists-every-covering-route](clients-whois-lists-every-covering-route.md) | WHOIS listed every covering route |
+| [clients2-export-changes-a-bought-blocks-country](clients2-export-changes-a-bought-blocks-country.md) | A sale of other numbers changed a bought block's country |
+| [clients2-reconcile-says-done-while-its-last-run-can-land](clients2-reconcile-says-done-while-its-last-run-can-land.md) | `reconcile` exited 0 while its last run's false route could still arrive |
 | [clients2-settling-exits-0-for-an-overwritten-change](clients2-settling-exits-0-for-an-overwritten-change.md) | Two ways to settle a change hid that it had been written over |
 | [clients2-sync-forgets-a-step-that-is-still-saved](clients2-sync-forgets-a-step-that-is-still-saved.md) | `record sync` forgot a step that was then saved |
 | [clients2-undo-of-an-unknown-change-says-nothing-is-there](clients2-undo-of-an-unknown-change-says-nothing-is-there.md) | Undoing a change of unknown outcome said that nothing was there |
 | [clients2-upgrade-step-strands-a-utf16-locked-key](clients2-upgrade-step-strands-a-utf16-locked-key.md) | The advice for a passphrase in UTF-16 locked its owner out |
+| [clients2-watch-from-an-index-hides-a-forgery](clients2-watch-from-an-index-hides-a-forgery.md) | A watch from an index hid a forgery at numbers that had since left the holder |
 | [clock-auditors-slow-clock-passes-a-lapsed-sale](clock-auditors-slow-clock-passes-a-lapsed-sale.md) | An audit on a machine with a slow clock passed a lapsed sale |
 | [clock-export-and-reconcile-go-behind-a-receipt](clock-export-and-reconcile-go-behind-a-receipt.md) | `reconcile` and `export` went behind a checkpoint that their memory had |
 | [clock-follower-stops-reads-without-witnesses](clock-follower-stops-reads-without-witnesses.md) | Without witnesses, a follower stopped answering after a restart, a pause or a step of its clock |
@@ -183,9 +197,12 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [core-hung-majority-never-refuses](core-hung-majority-never-refuses.md) | While a majority's disks hung, the leader refused no change |
 | [core-hung-reads-delay-a-write](core-hung-reads-delay-a-write.md) | A replica whose disk reads hung answered writes late |
 | [core-lagging-mirror-is-fed-for-ever](core-lagging-mirror-is-fed-for-ever.md) | A mirror that was behind by two minutes of documents never caught up once it was needed |
+| [core-last-replica-refuses-reads-in-an-outage](core-last-replica-refuses-reads-in-an-outage.md) | With no witness quorum, the last replica answers no read if it restarts behind |
 | [core-leader-clock-logs-lapsed-sale](core-leader-clock-logs-lapsed-sale.md) | The leader's clock decided whether a transfer had lapsed |
 | [core-leader-with-hung-disk-keeps-the-lead](core-leader-with-hung-disk-keeps-the-lead.md) | A leader whose disk hung outside one fsync kept the lead |
 | [core-log-copy-restarts-on-thin-links](core-log-copy-restarts-on-thin-links.md) | On thin links, one replica that could not call out stopped writes for 83 s |
+| [core-lost-leader-passes-two-seconds](core-lost-leader-passes-two-seconds.md) | With cosigners 250 ms away, a lost leader makes updates take over 2 s |
+| [core-lost-round-stops-writes-for-good](core-lost-round-stops-writes-for-good.md) | After a round is lost with its mirrors' copies, writes never resume unaided |
 | [core-lower-quorum-logs-a-change-twice](core-lower-quorum-logs-a-change-twice.md) | After an upkeep lowered the trustees' quorum, a saved change was logged again |
 | [core-mirror-repair-blocks-cosigning](core-mirror-repair-blocks-cosigning.md) | A mirror cosigned nothing while it repaired itself from a slow or silent copy |
 | [core-missed-replacement-strands-a-replica](core-missed-replacement-strands-a-replica.md) | A replica that missed a replacement never rejoined while the new replica led |
@@ -194,8 +211,10 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [core-new-mirrors-drop-fed-documents](core-new-mirrors-drop-fed-documents.md) | New mirrors threw away documents that a recovery fed them |
 | [core-newer-seed-on-a-full-disk-exits](core-newer-seed-on-a-full-disk-exits.md) | A replica on a full disk exited if its seed was newer |
 | [core-old-address-beats-signed-url](core-old-address-beats-signed-url.md) | An old unsigned address hid the URL that an upkeep signed, and writes stopped |
+| [core-old-leader-saves-part-of-a-group](core-old-leader-saves-part-of-a-group.md) | An upgraded replica had a leader of 0.14.0 save a part of a group |
 | [core-old-replicas-show-old-whois-together](core-old-replicas-show-old-whois-together.md) | Replicas that all started on old disks undid a saved edit in WHOIS and RDAP |
 | [core-one-thin-link-holds-a-catch-up](core-one-thin-link-holds-a-catch-up.md) | One thin link held a returning replica, and writes with it |
+| [core-recover-never-ends-with-operators-key](core-recover-never-ends-with-operators-key.md) | With the operator's key, `recover` exited 6 for ever over a missing document |
 | [core-refused-for-a-rival-that-is-lost](core-refused-for-a-rival-that-is-lost.md) | A valid change was refused because of a sale that was never logged |
 | [core-replaced-replica-key-counts-again](core-replaced-replica-key-counts-again.md) | A replaced replica's key voted again after a recovery |
 | [core-replica-panics-as-its-log-reloads](core-replica-panics-as-its-log-reloads.md) | A replica panicked just after its disk was well again |
@@ -206,7 +225,9 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [core-slow-mirror-syncs-stop-writes](core-slow-mirror-syncs-stop-writes.md) | With syncs of 6 s at two mirrors, no round was saved |
 | [core-slow-tls-mirrors-never-repair](core-slow-tls-mirrors-never-repair.md) | A copy behind a slow TLS handshake was never reached |
 | [core-slow-witness-clock-makes-replicas-say-stalled](core-slow-witness-clock-makes-replicas-say-stalled.md) | One witness's slow clock made every idle replica say `stalled` |
+| [core-slow-witnesses-get-writes-refused](core-slow-witnesses-get-writes-refused.md) | When needed witnesses turn slow, writes are refused for about half a minute |
 | [core-stalled-round-saves-a-lapsed-sale](core-stalled-round-saves-a-lapsed-sale.md) | A sale that lapsed while a round waited for cosigners was saved as they returned |
+| [core-starting-follower-is-silent-in-an-outage](core-starting-follower-is-silent-in-an-outage.md) | While witnesses hang, a follower that restarts answers no read for 15 s |
 | [core-steps-starve-old-mirrors](core-steps-starve-old-mirrors.md) | A mirror of 0.4.0 was fed only the first step of a package's documents |
 | [core-stock-and-offline-block-recovery](core-stock-and-offline-block-recovery.md) | With 6 stock witnesses and 12 offline, a recovery stopped writes and could not finish (partly open) |
 | [core-stock-witnesses-block-a-recovery](core-stock-witnesses-block-a-recovery.md) | With 6 stock witnesses and 12 others offline, writes went on and no recovery could stop them |
@@ -215,6 +236,8 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [core-unlogged-order-saved-after-rotation](core-unlogged-order-saved-after-rotation.md) | After a trustee was replaced, an order that was never logged was called saved |
 | [core-unsent-fence-stops-writes-later](core-unsent-fence-stops-writes-later.md) | One honest signature on an abandoned fence lets two stolen keys stop writes months later (open) |
 | [core-upkeep-past-32-mib-stops-writes-for-good](core-upkeep-past-32-mib-stops-writes-for-good.md) | An upkeep that took the epochs' records past 32 MiB stopped writes for good |
+| [core-voided-erasure-loses-the-document](core-voided-erasure-loses-the-document.md) | A thief's erasure that was passed on destroys a saved document (open) |
+| [core-wiped-follower-goes-back](core-wiped-follower-goes-back.md) | A follower that had lost its directory answered at an older checkpoint |
 | [core2-catch-up-parts-a-resent-groups-answer](core2-catch-up-parts-a-resent-groups-answer.md) | A replica that caught up in mid-reply called half a saved group refused |
 | [core2-restart-parts-a-group-with-a-saved-change](core2-restart-parts-a-group-with-a-saved-change.md) | After a restart, a saved change stopped its group |
 | [core2-restarted-replica-is-silent-while-cosigners-hang](core2-restarted-replica-is-silent-while-cosigners-hang.md) | A replica that restarted among hung cosigners answered no read for over 30 s (partly open) |
@@ -403,6 +426,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [export-row-follows-records](export-row-follows-records.md) | An edit of part of a holding cut its row in the statistics |
 | [export-trails-the-witnesses](export-trails-the-witnesses.md) | With no replica in reach, an export lacked saved rounds and exited 0 |
 | [export-writes-an-irregular-change](export-writes-an-irregular-change.md) | An export wrote an irregular change with no word |
+| [exports-and-lookups-drift-from-the-old-database](exports-and-lookups-drift-from-the-old-database.md) | Exports and lookups drift from the old database |
 | [failed-flush-hides-a-saved-change](failed-flush-hides-a-saved-change.md) | A failed fsync of a receipt hid that the change was saved |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
 | [failed-search-is-repeated-after-the-fence](failed-search-is-repeated-after-the-fence.md) | A failed search of the copies was made again after the fence |
@@ -621,15 +645,33 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [letter-whole-replacement-ends-a-short-name-unsaid](letter-whole-replacement-ends-a-short-name-unsaid.md) | `--whole` ended a set's short name with no warning |
 | [liar-makes-a-follower-fetch-the-last-chunk](liar-makes-a-follower-fetch-the-last-chunk.md) | A lying mirror made each turn fetch the last chunk twice |
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
+| [limits-busy-feed-drops-changes](limits-busy-feed-drops-changes.md) | A busy follower's feed lacked its holder's changes |
+| [limits-far-follower-never-serves-again](limits-far-follower-never-serves-again.md) | After a short outage, a distant follower does not serve again while the peak lasts |
+| [limits-far-replica-never-catches-up](limits-far-replica-never-catches-up.md) | After a short outage at the peak, a distant replica never settles again |
+| [limits-large-document-never-crosses-a-slow-link](limits-large-document-never-crosses-a-slow-link.md) | On a slow link, a large document is neither saved nor fetched, however often one tries |
+| [limits-monitor-cries-intrusion-at-a-backlog](limits-monitor-cries-intrusion-at-a-backlog.md) | Facing a backlog on a slow link, the monitor raises a false alarm and exits |
 | [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
 | [listed-attend-never-returns-to-a-passed-over-draft](listed-attend-never-returns-to-a-passed-over-draft.md) | `attend` waited for ever on a dead commander's draft |
 | [listed-bare-phone-number-is-published](listed-bare-phone-number-is-published.md) | A phone number in three groups was published with no consent |
 | [listed-cut-leaves-early-receipts-undecided](listed-cut-leaves-early-receipts-undecided.md) | After a cut, `verify --certificate` could not say that an early receipt stands |
 | [listed-dropped-base-lives-on-in-the-next](listed-dropped-base-lives-on-in-the-next.md) | `--drop-base` left the later bases that honest trustees had derived from the false one |
+| [listed-erasures-draft-blames-honest-mirrors](listed-erasures-draft-blames-honest-mirrors.md) | `erasures draft` blamed honest mirrors, and missed a new erasure |
+| [listed-first-watch-hides-a-route-in-force](listed-first-watch-hides-a-route-in-force.md) | A first watch did not show a route that a thief had already added |
+| [listed-forgotten-omit-publishes-private-remarks](listed-forgotten-omit-publishes-private-remarks.md) | A forgotten `--omit remarks` published private remarks |
+| [listed-hold-is-over-when-it-is-confirmed](listed-hold-is-over-when-it-is-confirmed.md) | A leader confirmed a hold that was already over |
+| [listed-import-takes-a-short-cut-dump](listed-import-takes-a-short-cut-dump.md) | An import asked nothing about a dump that was cut to 100 objects |
+| [listed-lookup-goes-behind-a-watch-with-a-full-disk](listed-lookup-goes-behind-a-watch-with-a-full-disk.md) | With a full disk, a lookup went back behind the sale that a watch had shown |
 | [listed-monitor-is-silent-when-every-mirror-loses-entries](listed-monitor-is-silent-when-every-mirror-loses-entries.md) | The monitor stayed silent while every mirror said that it had lost entries |
+| [listed-old-file-beside-a-new-one-restores-a-route](listed-old-file-beside-a-new-one-restores-a-route.md) | A new file hid a stale one of its class |
+| [listed-older-file-undoes-a-return-to-the-pool](listed-older-file-undoes-a-return-to-the-pool.md) | An older delegated file gave a returned block back |
+| [listed-passed-on-erasure-is-served-from-a-backup](listed-passed-on-erasure-is-served-from-a-backup.md) | After a cut, replicas served data whose erasure the trustees had passed on |
+| [listed-reconcile-withdraws-the-first-sources-routes](listed-reconcile-withdraws-the-first-sources-routes.md) | One network of a second source made `reconcile` withdraw the first source's routes |
 | [listed-recovery-drops-an-edit-inside-a-keys-range](listed-recovery-drops-an-edit-inside-a-keys-range.md) | A recovery took a key's edit role, and its saved edits |
+| [listed-recovery-undoes-an-erasure-that-it-saw](listed-recovery-undoes-an-erasure-that-it-saw.md) | A cut undid an erasure that the recovery's own directory had seen |
 | [listed-report-omits-a-route-that-is-not-restored](listed-report-omits-a-route-that-is-not-restored.md) | Nothing said that a thief's removal of a route was not undone |
 | [listed-retired-trustees-hide-a-sale-after-a-recovery](listed-retired-trustees-hide-a-sale-after-a-recovery.md) | Retired trustees' false base hid a sale from `watch` after a recovery |
+| [listed-thinning-hides-a-lapsed-sale](listed-thinning-hides-a-lapsed-sale.md) | A late audit raised no alarm at a sale that was logged two days past its expiry |
+| [listed-thinning-lists-an-honest-sale-as-lapsed](listed-thinning-lists-an-honest-sale-as-lapsed.md) | A late audit listed an honest sale as lapsed |
 | [listed-untold-cosigners-keep-a-replica-in-the-old-epoch](listed-untold-cosigners-keep-a-replica-in-the-old-epoch.md) | Dropped cosigners that missed an upkeep kept a restored replica in the closed epoch |
 | [listed-upkeep-after-the-backup-empties-the-registry](listed-upkeep-after-the-backup-empties-the-registry.md) | An upkeep after the last backup made a recovery give up that whole backup |
 | [listed-version-2-record-leaves-no-cut](listed-version-2-record-leaves-no-cut.md) | After an ordinary upkeep, no recovery could finish from an earlier backup |
@@ -637,6 +679,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [local-proxy-passes-plain-http](local-proxy-passes-plain-http.md) | A proxy on the node's machine could forward documents in plain HTTP |
 | [lone-mirror-costs-a-saved-chunk](lone-mirror-costs-a-saved-chunk.md) | One mirror made a recovery lose a chunk of saved entries |
 | [lone-mirror-keeps-replicas-unasked](lone-mirror-keeps-replicas-unasked.md) | One bad mirror kept a recovery from asking the replicas |
+| [lone-replica-answers-no-rdap](lone-replica-answers-no-rdap.md) | A replica that starts while no cosigner or peer can be heard answers no RDAP or WHOIS |
 | [lone-replica-shows-old-rdap](lone-replica-shows-old-rdap.md) | A replica that started alone served its old state in RDAP and WHOIS |
 | [long-limits-hold-up-the-leader](long-limits-hold-up-the-leader.md) | A question to silent cosigners outlasted their outage |
 | [long-list-of-verdicts-is-never-fetched](long-list-of-verdicts-is-never-fetched.md) | A true list of verdicts could be too long to fetch, and a false one was held in memory |
@@ -705,6 +748,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [offline-review-shows-a-moved-name](offline-review-shows-a-moved-name.md) | An offline review showed an imported name as a party's handle |
 | [old-audit-turns-left-seals-into-lost](old-audit-turns-left-seals-into-lost.md) | An audit by 0.6.0 turned `left` seals into lost ones |
 | [old-batch-gets-no-answer](old-batch-gets-no-answer.md) | A batch of old changes, sent again, got no answer |
+| [old-database-is-shown-as-a-registry](old-database-is-shown-as-a-registry.md) | WHOIS said that numbers had left for `olddb` |
 | [old-disk-answers-a-round-short](old-disk-answers-a-round-short.md) | An old disk that had caught up from a mirror answered while it was a round short |
 | [old-disk-serves-below-an-upkeeps-head](old-disk-serves-below-an-upkeeps-head.md) | An old disk served reads from below an upkeep's head |
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
@@ -813,6 +857,8 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [ops2-config-takes-a-variable-inside-a-path](ops2-config-takes-a-variable-inside-a-path.md) | A variable inside a path started a server on an empty directory |
 | [ops2-outage-in-the-import-names-no-mirror](ops2-outage-in-the-import-names-no-mirror.md) | An outage was reported as a lost import |
 | [ops2-recover-fences-on-a-disk-too-small](ops2-recover-fences-on-a-disk-too-small.md) | `recover` fenced on a disk that could not take the seed |
+| [ops2-rerun-never-waits-for-slow-mirrors](ops2-rerun-never-waits-for-slow-mirrors.md) | After a kill, `recover` never finished if the mirrors were slow to open |
+| [ops2-short-outage-still-spoils-an-audit](ops2-short-outage-still-spoils-an-audit.md) | A few seconds without mirrors still ended an audit in a refusal |
 | [ops2-slow-clock-drops-the-proposal-for-good](ops2-slow-clock-drops-the-proposal-for-good.md) | A trustee with a slow clock passed over a sound proposal for good |
 | [ops2-waiting-check-signs-a-rival-record](ops2-waiting-check-signs-a-rival-record.md) | A check that began before the fence signed a rival record |
 | [ops2-wrong-clock-keeps-the-fence-unasked](ops2-wrong-clock-keeps-the-fence-unasked.md) | One trustee's wrong clock kept every trustee from being asked |
@@ -832,11 +878,46 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [outlet-replacing-an-aut-num-ends-a-sets-short-name](outlet-replacing-an-aut-num-ends-a-sets-short-name.md) | Replacing an AS number's record ended its sets' short names |
 | [outlet-set-aside-large-set-is-called-refused](outlet-set-aside-large-set-is-called-refused.md) | A large set change that was set aside came back as refused |
 | [outlet-verify-misses-an-undone-set-answer](outlet-verify-misses-an-undone-set-answer.md) | `verify` missed that an answer about a set was undone |
+| [outside-feed-backdates-its-alarm](outside-feed-backdates-its-alarm.md) | A feed dated its alarm at midnight |
+| [outside-feed-hides-an-edit-in-a-long-field](outside-feed-hides-an-edit-in-a-long-field.md) | A feed showed the same text before and after an edit of a long field |
+| [outside-feed-shows-damaged-notes](outside-feed-shows-damaged-notes.md) | One flipped bit in a chronicle put false values in a feed |
+| [outside-import-never-decodes-iso-2022-jp-beside-utf-8](outside-import-never-decodes-iso-2022-jp-beside-utf-8.md) | `--charset utf-8,iso-2022-jp` decoded no line |
+| [outside-joiners-are-shown-as-damage](outside-joiners-are-shown-as-damage.md) | Persian words were shown with U+FFFD for their joiner |
+| [outside-page-blocks-its-own-ipv6-nodes](outside-page-blocks-its-own-ipv6-nodes.md) | The page's content policy blocked a node at an IPv6 address |
+| [outside-page-never-reopens-its-storage](outside-page-never-reopens-its-storage.md) | Once the browser closed the page's storage, every lookup failed with "I/O error" |
 | [outside-prompt-drops-letters-of-a-passphrase](outside-prompt-drops-letters-of-a-passphrase.md) | The prompt dropped letters of a passphrase |
 | [outside-recover-forgets-the-private-network](outside-recover-forgets-the-private-network.md) | After `recover --replica-config`, replicas on a private network never met |
 | [overlapping-appointments-leave-both-keys](overlapping-appointments-leave-both-keys.md) | Two appointments could leave a holder both custodians' keys for good |
 | [own-copy-rests-on-one-nodes-word](own-copy-rests-on-one-nodes-word.md) | An audit took one node's word for old entries, and `recover` was slow to end |
 | [own-rpsl-export-calls-for-edits](own-rpsl-export-calls-for-edits.md) | A registry of rows differed from its own RPSL export |
+| [page-all-digit-handle-is-not-pointed-to](page-all-digit-handle-is-not-pointed-to.md) | The page said that nothing is registered for a holder's all-digit handle |
+| [page-answer-never-ages](page-answer-never-ages.md) | An answer stayed green and one second old for ever |
+| [page-back-empties-a-form](page-back-empties-a-form.md) | Going back emptied a form |
+| [page-bad-certificate-blocks-verify](page-bad-certificate-blocks-verify.md) | A bad certificate in a folded field had every file refused |
+| [page-buries-the-flagged-entry](page-buries-the-flagged-entry.md) | Changes buried a flagged entry under 1,100 edits, and left 100 out |
+| [page-cannot-name-a-routed-block](page-cannot-name-a-routed-block.md) | A routed block could be given a name only by ending its route |
+| [page-cannot-verify-a-fence](page-cannot-verify-a-fence.md) | Verify could not read the evidence of a fence that the page had saved |
+| [page-changes-spins-without-mirrors](page-changes-spins-without-mirrors.md) | Changes spun for minutes when nodes were silent |
+| [page-dispute-excepts-any-entry](page-dispute-excepts-any-entry.md) | A dispute's "later entries" took earlier ones, and those of other keys |
+| [page-dispute-has-bare-keys](page-dispute-has-bare-keys.md) | A dispute offered bare keys, and called an intruder's key a contact |
+| [page-drafts-what-the-leader-refuses](page-drafts-what-the-leader-refuses.md) | Half an assignment, or a taken handle, was refused only after everyone had signed |
+| [page-forged-file-looks-like-a-picture](page-forged-file-looks-like-a-picture.md) | A forged file got the same amber notice as a picture |
+| [page-form-brings-a-removed-contact-back](page-form-brings-a-removed-contact-back.md) | Editing a contact brought a removed key back |
+| [page-form-overwrites-a-line-it-never-showed](page-form-overwrites-a-line-it-never-showed.md) | An edit form wrote over a value that had changed since it was opened |
+| [page-forms-misread-three-inputs](page-forms-misread-three-inputs.md) | A repeated field name replaced its value, and `/24` was refused as a length |
+| [page-home-screen-shows-a-stale-fence](page-home-screen-shows-a-stale-fence.md) | The home screen showed a fence that had ended, and none that held |
+| [page-link-to-the-same-screen-does-nothing](page-link-to-the-same-screen-does-nothing.md) | Clicking Changes showed the old list as proven |
+| [page-lists-fallen-entries-twice](page-lists-fallen-entries-twice.md) | Changes listed each fallen entry twice after a recovery |
+| [page-offers-a-useless-signature](page-offers-a-useless-signature.md) | Sign was offered on a saved sale, and during a fence |
+| [page-reload-says-draft-it-anew](page-reload-says-draft-it-anew.md) | After a reload, the page advised drafting again what might be saved |
+| [page-replace-it-keeps-the-fields](page-replace-it-keeps-the-fields.md) | "Replace it" kept fields that the review said would go |
+| [page-sale-review-names-no-losses](page-sale-review-names-no-losses.md) | A sale's review named neither the assignments that it deletes nor the keys that it idles |
+| [page-shows-gos-own-errors](page-shows-gos-own-errors.md) | Go's own errors reached the member |
+| [page-signs-beyond-a-keys-range](page-signs-beyond-a-keys-range.md) | The page let a key sign outside its range or role |
+| [page-superseded-certificate-is-green](page-superseded-certificate-is-green.md) | A superseded certificate was plain green |
+| [page-two-tabs-both-save-one-field](page-two-tabs-both-save-one-field.md) | Two tabs that signed at once both said "Saved" |
+| [page-upkeep-warns-of-a-recovery](page-upkeep-warns-of-a-recovery.md) | A routine upkeep warned that a recovery may undo the answer |
+| [page-verdict-is-of-the-earlier-file](page-verdict-is-of-the-earlier-file.md) | Verify showed an earlier file's green verdict for a tampered one |
 | [parts-start-over-at-each-leader](parts-start-over-at-each-leader.md) | An upload in parts started over at each leader |
 | [passphrase-in-utf16-locks-a-key](passphrase-in-utf16-locks-a-key.md) | A passphrase's file in UTF-16 locked a key under bytes that nobody could type |
 | [pause-confirmed-before-a-lost-round](pause-confirmed-before-a-lost-round.md) | A pause succeeded, and a sale in a lost round was saved after it |
@@ -858,6 +939,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [pilot-new-custodian-falls-with-one-holder](pilot-new-custodian-falls-with-one-holder.md) | Voiding one enrolment undid a custodian's appointment for up to 900 other holders |
 | [pilot-older-dump-undoes-an-allocation](pilot-older-dump-undoes-an-allocation.md) | An older delegated file undid today's allocation |
 | [pilot-reconcile-alarms-on-a-true-dump](pilot-reconcile-alarms-on-a-true-dump.md) | After a claimed holder's transfer, every run raised an alarm |
+| [pilot-reconcile-hides-refusals-behind-status-4](pilot-reconcile-hides-refusals-behind-status-4.md) | An alarm hid the refusals of a reconciliation |
 | [pilot-reconcile-misses-a-false-other-registry](pilot-reconcile-misses-a-false-other-registry.md) | `reconcile` missed a custodial holder that a thief had made another registry |
 | [pilot-reconcile-refuses-nested-assignments](pilot-reconcile-refuses-nested-assignments.md) | `reconcile` refused its own changes where a transfer cut nested assignments |
 | [pilot-reconcile-splits-an-organisation](pilot-reconcile-splits-an-organisation.md) | An organisation that got its first numbers became two holders |
@@ -885,6 +967,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [quick-witnesses-call-a-sale-lapsed](quick-witnesses-call-a-sale-lapsed.md) | Quick witnesses that missed a round had an honest sale called lapsed |
 | [quick-witnesses-still-postdate-a-theft](quick-witnesses-still-postdate-a-theft.md) | The 19 quickest witnesses could still postdate a theft |
 | [raft-large-document-holds-back-an-erasure](raft-large-document-holds-back-an-erasure.md) | A document that did not fit kept erased data in a Raft log |
+| [raft-reserve-outlasts-an-erasure](raft-reserve-outlasts-an-erasure.md) | Erased data can outlast its erasure beside a replica's Raft log (partly open) |
 | [raft-snapshot-drops-the-last-copy-of-a-document](raft-snapshot-drops-the-last-copy-of-a-document.md) | A Raft snapshot replaces the last copy of a saved document |
 | [rdap-domain-breaks-the-profile](rdap-domain-breaks-the-profile.md) | RDAP broke four demands of the profile that it claims |
 | [rdap-geofeed-link](rdap-geofeed-link.md) | RDAP had no geofeed link |
@@ -1005,6 +1088,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [redo-incomplete-peer-excuses-a-raft-log](redo-incomplete-peer-excuses-a-raft-log.md) | A peer that lacked a saved document excused the deletion of a Raft log |
 | [redraft-deletes-the-signed-head](redraft-deletes-the-signed-head.md) | A second draft deleted the only copy of the first one's head |
 | [redraft-strands-a-signature](redraft-strands-a-signature.md) | A signature that crossed a redraft of the record was stranded |
+| [redraft-without-adoption-is-refused](redraft-without-adoption-is-refused.md) | A record that no longer needed to adopt a quarantine could not be drafted again |
 | [refused-change-hides-false-seals](refused-change-hides-false-seals.md) | One forged change that applied nothing hid every later false seal of its epoch |
 | [refused-rival-passes-for-a-guard](refused-rival-passes-for-a-guard.md) | A precaution that was refused for another reason counted as a guard |
 | [refused-upload-hides-a-disks-sale](refused-upload-hides-a-disks-sale.md) | An upload that a mirror refused hid the saved sale on its disk |
@@ -1050,6 +1134,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [report-does-not-know-of-the-recovery](report-does-not-know-of-the-recovery.md) | The report of a finished recovery did not say that it had finished |
 | [report-omits-victims-of-overtaken-recovery](report-omits-victims-of-overtaken-recovery.md) | The report left out the victims of a recovery that another overtook |
 | [requests-at-once-exhaust-a-node](requests-at-once-exhaust-a-node.md) | Many requests at once ran a mirror or a replica out of memory |
+| [rerun-of-a-set-addition-fails-after-any-removal](rerun-of-a-set-addition-fails-after-any-removal.md) | A rerun of `as-set add` fails after another member is removed |
 | [rerun-takes-its-fence-for-anothers](rerun-takes-its-fence-for-anothers.md) | A recovery that had saved no answer took its own fence for another's |
 | [rerun-takes-slow-witnesses-for-down](rerun-takes-slow-witnesses-for-down.md) | A recovery that went on from saved answers took slow witnesses for down |
 | [restore-drops-older-verdicts](restore-drops-older-verdicts.md) | A restore left the verdicts of earlier recoveries in the backup |
@@ -1102,6 +1187,16 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [ruling-repeated-key-undoes-an-exception](ruling-repeated-key-undoes-an-exception.md) | A key named twice in a ruling lost its exceptions |
 | [ruling-revives-a-proven-forgery](ruling-revives-a-proven-forgery.md) | A ruling made a proven forgery valid, and the recovery certified it |
 | [ruling-void-of-a-forgery-takes-the-honest-copy](ruling-void-of-a-forgery-takes-the-honest-copy.md) | Voiding a forged copy took the change that its parties had signed |
+| [rulings2-dispute-of-a-certified-theft-is-refused](rulings2-dispute-of-a-certified-theft-is-refused.md) | A true dispute was refused in a second incident |
+| [rulings2-empty-list-withdraws-the-thefts](rulings2-empty-list-withdraws-the-thefts.md) | A file with an empty list withdrew every theft |
+| [rulings2-key-question-takes-a-handle-for-digits](rulings2-key-question-takes-a-handle-for-digits.md) | A thief's handle was taken for the start of an honest key |
+| [rulings2-notice-offers-a-forged-return-to-the-pool](rulings2-notice-offers-a-forged-return-to-the-pool.md) | A notice offered a return to the pool that its holder had withdrawn |
+| [rulings2-rule-on-a-moved-file-drops-its-thefts](rulings2-rule-on-a-moved-file-drops-its-thefts.md) | A ruling that was moved away lost its thefts |
+| [rulings2-stale-copy-brings-back-an-exception](rulings2-stale-copy-brings-back-an-exception.md) | A stale copy brought back an exception |
+| [rulings2-stale-copy-keeps-what-was-to-be-voided](rulings2-stale-copy-keeps-what-was-to-be-voided.md) | A stale copy kept the irregular changes that were to be voided |
+| [rulings2-stretch-keeps-a-lapsed-sale](rulings2-stretch-keeps-a-lapsed-sale.md) | A lapsed sale in a voided stretch was certified |
+| [rulings2-theft-dated-back-by-time-is-forgotten](rulings2-theft-dated-back-by-time-is-forgotten.md) | A certified theft that was dated back by a time was forgotten |
+| [rulings2-withdrawal-lets-a-dispute-move-a-start-back](rulings2-withdrawal-lets-a-dispute-move-a-start-back.md) | After a withdrawal, a dispute moved a postponed start back |
 | [runbook-documents-at-an-old-replicas-url-are-not-handed-on](runbook-documents-at-an-old-replicas-url-are-not-handed-on.md) | Documents that only an old replica served reached no new node |
 | [runbook-interrupted-recovery-drops-late-documents](runbook-interrupted-recovery-drops-late-documents.md) | An interrupted recovery counted a late backup's documents, and handed none on |
 | [runbook-late-source-hides-entries-that-no-node-has](runbook-late-source-hides-entries-that-no-node-has.md) | A late backup hid that no node had some entries |
@@ -1343,6 +1438,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [trader-withdrawing-a-closure-crashes](trader-withdrawing-a-closure-crashes.md) | Withdrawing a bundle that begins with an order crashed |
 | [trader-withdrawn-bundle-hides-an-order](trader-withdrawn-bundle-hides-an-order.md) | Withdrawing a bundle warned of an order only if that came first |
 | [transfer-log-has-present-names](transfer-log-has-present-names.md) | A holder's new name rewrote its earlier transfers |
+| [trickling-source-holds-up-a-scan](trickling-source-holds-up-a-scan.md) | A source that trickles holds up a scan for 8 minutes |
 | [trustees-screens-mislead](trustees-screens-mislead.md) | Three things on the trustees' screens misled |
 | [twelve-hung-witnesses-cost-forty-seconds](twelve-hung-witnesses-cost-forty-seconds.md) | Witnesses that hung were waited for again at the next lapsed sale |
 | [twelve-slow-witnesses-cost-minutes](twelve-slow-witnesses-cost-minutes.md) | Twelve slow witnesses and many lapsed sales slow a fenced recovery |
@@ -1406,6 +1502,8 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [verdicts-second-copy-hides-a-thief-from-leads](verdicts-second-copy-hides-a-thief-from-leads.md) | A theft that was logged twice was in no lead |
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |
 | [verify-accepts-malformed-receipts](verify-accepts-malformed-receipts.md) | `verify` accepted receipts that the specs forbid |
+| [verify-calls-a-holders-answer-whole](verify-calls-a-holders-answer-whole.md) | A holder's saved answer was called whole, and had no numbers |
+| [verify-lists-an-ended-route](verify-lists-an-ended-route.md) | A verified answer listed an ended route as an ordinary field |
 | [verify-misses-a-voided-piece](verify-misses-a-voided-piece.md) | `verify --certificate` misses a voided piece that WHOIS `-M` shows |
 | [verify-misses-undone-evidence](verify-misses-undone-evidence.md) | `verify --certificate` did not see that an answer's evidence was undone |
 | [verify-undoes-unshown-evidence](verify-undoes-unshown-evidence.md) | `verify --certificate` called a right WHOIS or RDAP answer quarantined |
