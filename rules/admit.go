@@ -288,7 +288,7 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 			return refuse(LimitedKey.String(), "contact %s may edit %s, and this would end that without saying so: use `cadastre contact add --replace`", next.key, was.Range)
 		}
 		if was.Roles&entry.RoleEdit != 0 {
-			return refuse(LimitedKey.String(), "contact %s has the edit role, which a recovery could take if this does not name it: name it too, or use `cadastre contact grant`", next.key)
+			return refuse(LimitedKey.String(), "contact %s has the edit role, which a recovery could take if this does not name it: name it too", next.key)
 		}
 	}
 	if next.Live && !was.Live && !m.order && hasNoRoom(m.d, id, next.key) {

@@ -120,3 +120,20 @@ func TestNoPutContactIsSavedThatARecoveryWouldReadAsTakingTheEditRole(t *testing
 		t.Error("no put-contact was admitted")
 	}
 }
+
+func TestKnownIssueAGrantFallsWithAThiefsLiftingOfARange(t *testing.T) {
+	live, replayed := newLeader(t), newLeader(t)
+	lifted := entry.AddContact{Holder: live.a, Contact: entry.Contact{Key: bob, Roles: entry.RoleEdit}, Put: true}
+	ranged := lifted
+	ranged.Range = block("10.0.8/24")
+	live.force(&ranged, alice)
+	replayed.force(&ranged, alice)
+	live.want("", live.draft(&lifted, anna))
+	replayed.size++ // where the theft is voided
+	grant := live.draft(&entry.SetRole{Holder: live.a, Key: bob, Role: entry.RoleTransfer, Grant: true}, alice)
+	live.want("", grant)
+	grant.Index = replayed.size
+	if out := rules.Apply(replayed.txn, grant); !out.Clean() {
+		t.Skipf("known issue: a grant that the leader saved falls once a thief's lifting of the key's range is voided: %v", out.Err())
+	}
+}

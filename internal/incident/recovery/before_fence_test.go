@@ -130,6 +130,7 @@ func TestWhatPassesTheChecksBeforeTheFenceIsNotRefusedAfterIt(t *testing.T) {
 				if try >= 6 { // A decision to keep covers only what a run has listed, so this may take two.
 					down, o.Ruling, o.Members, o.Pool, o.Irregular = nil, rulings[0], nil, sound, findings.Keep
 				}
+				l.ruleInstead(o.Ruling)
 				setDown(true, down...)
 				_, err := recovery.Run(t.Context(), *o)
 				setDown(false, down...)
