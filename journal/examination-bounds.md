@@ -15,8 +15,8 @@ in a fixed order. Scripts showed a check that needed the two in the other order 
 ## What lost, on paper
 
 **Work out the start from the draft alone, and never retry.** With `"irregular": "void"` the start would then be the latest recovery's head, since only a replay finds the irregular changes. That can be the whole log,
-where the retry goes back just to the first such change. The price of keeping the retry: a lapsed sale before the base that `void` undoes is not on the fence's screen. The screen says that it did not look for those,
-and the record's check, which knows the voided indexes, starts before them and says `CHANGED`.
+where the retry goes back just to the first such change. It was feared that `void` could then undo a lapsed sale before the base, unseen. It cannot, since it
+never takes a lapsed sale: `recover` refuses until the ruling names the sale, and a check starts before a named one. `TestVoidingTheIrregularUndoesNoLapsedSaleFromAnyStart` has the scene.
 
 **Go back for every entry that a draft keeps.** That changes no root, and `recover` has already checked those entries before it proposes.
 

@@ -53,7 +53,7 @@ All the guards were run. 53 pass and none of those skips. The two that are thems
 | `OldRulesRaiseNoAlarmAtAnUnapprovedName` | Cut, as above; old logs | d3241a88 | `TestAnAuditListsAnUnapprovedNameOfOldRules` |
 | `TwoPagesAtOneAddressMakeAnHonestChangeIrregular` | Cut, as above; old logs | d3241a88 | `TestAPageLosesNoneThatAForgeryHidAtTheOnlyAddress` |
 | `ABusyWorkerIsTakenForCutOff` | Limit | 534f1617 | `TestAWorkerTooBusyToTakeBatchesCostsOnlyTime` |
-| `AChangeHidesASecondFalseState` | Limit | e6812bae | `TestAMonitorPastAFalseStateWarnsThatAChangeCanHideAnother` |
+| `AChangeHidesASecondFalseState` | Limit | e6812bae | `TestKnownIssueAChangeHidesASecondFalseStateFromPastAlarms` |
 | `AFollowerThatStartsWaitsForWitnessesThatHang` | Limit | 6d653b34 | `TestAFollowerThatStartsAnswersNothingWhileItWaitsForWitnessesThatHang` |
 | `ALightAddressIsRefusedBesideHeavyOnes` | Limit | 534f1617 | `TestALightAddressIsRefusedOnlyOnceTurnsComeTooSlowly` |
 | `AnErasureIsLostWithItsEntry` | Limit | 66b78b53 | `TestANoticeSaysToRepeatAnErasureThatMayBeLostWithItsEntry` |

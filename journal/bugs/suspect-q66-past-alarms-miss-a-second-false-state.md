@@ -12,7 +12,7 @@
 
 **Cost.** While the seals stay false, each of the monitor's audits reads the entries since the alarm again.
 
-**Still open.** If a change lies between the two seals, the root differs in any case. Only the false state tells what it should be, and the log has nothing of that but its root. The monitor now warns of this as it starts. `TestAMonitorPastAFalseStateWarnsThatAChangeCanHideAnother` shows it.
+**Still open.** If a change lies between the two seals, the root differs in any case. Only the false state tells what it should be, and the log has nothing of that but its root. The monitor now warns of this as it starts. `TestKnownIssueAChangeHidesASecondFalseStateFromPastAlarms` shows it.
 
 ## Why no fix exists
 

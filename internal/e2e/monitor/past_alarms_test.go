@@ -3,6 +3,7 @@ package monitor
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/intruder"
@@ -129,7 +130,7 @@ func TestARoundWithNoSealRaisesAnAlarm(t *testing.T) {
 }
 
 // The log has only the roots of false states, so a change in the same round explains any second one.
-func TestAMonitorPastAFalseStateWarnsThatAChangeCanHideAnother(t *testing.T) {
+func TestKnownIssueAChangeHidesASecondFalseStateFromPastAlarms(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
 	s := site.FoundSmall(t)
@@ -138,6 +139,12 @@ func TestAMonitorPastAFalseStateWarnsThatAChangeCanHideAnother(t *testing.T) {
 	follow(t, s).awaitAlarm(s, findings.AlarmWrongSeal, first)
 	sealAnotherState(s, &entry.SetFields{Holder: entry.Pool, Fields: entry.Fields{}.With("descr", "valid")})
 	m := follow(t, s, "--past-alarms")
-	m.await("an alteration of it goes unseen if its round has a change")
-	m.await("nothing new is wrong")
+	for len(m.status) == 0 && !strings.Contains(m.said(), "following from") {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if len(m.status) == 0 {
+		m.await("an alteration of it goes unseen if its round has a change")
+		t.Skipf("known issue: the monitor passes a second false state, and only warns that it might:\n%s", m.said())
+	}
+	m.awaitFalseSeal()
 }

@@ -159,3 +159,16 @@ func TestACheckAfterALoss(t *testing.T) {
 		}
 	}
 }
+
+// A check from a base does not look for earlier lapsed sales, so the decision to void must never take one.
+func TestVoidingTheIrregularUndoesNoLapsedSaleFromAnyStart(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	s := newSaleScene(t)
+	for _, l := range []*laptop{s.laptop(t), s.laptop(t, s.made[firstBase], s.made[secondBase])} {
+		f := l.check(l.checkDraft(ruling.Draft{Irregular: findings.Void}))
+		if f.Irregulars.Voided != 1 || f.Skipped(s.lapsed) != nil || f.BaseSize() == 0 && f.Refusal == nil {
+			t.Errorf("from the base at %d, a trustee is told\n%s", f.BaseSize(), s.told(f))
+		}
+	}
+}

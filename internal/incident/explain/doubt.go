@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/rules"
 )
 
 // A Doubt is a reason not to call an unauthorized change a forgery. Under a false seal, replicas
@@ -41,4 +42,11 @@ func (c Case) Doubt(change *findings.Change) *Doubt {
 		return &Doubt{Seal: seal, TooLarge: seal == 0 && c.SealsTooLargeAt(change.Index), Lost: c.FollowsLoss(change.Index)}
 	}
 	return nil
+}
+
+// lacksLostAuthority reports whether a change would be a proven forgery, but that a lost entry may have given its keys the authority
+// that they lack. Unlike a Doubt this clears no key and ends no lead, or an intruder could hide them all by destroying one entry.
+func (c Case) lacksLostAuthority(change *findings.Change) bool {
+	lacksAuthority := change.Class.IsUnexplained() && change.Fault == rules.NoAuthority || change.Forged == rules.NoAuthority
+	return lacksAuthority && c.FollowsLoss(change.Index)
 }

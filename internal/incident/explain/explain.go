@@ -78,6 +78,9 @@ func (c Case) Why(change *findings.Change) string {
 	if doubt := c.Doubt(change); doubt != nil {
 		why += ", but its signers may be honest: " + doubt.String()
 	}
+	if c.lacksLostAuthority(change) {
+		why += ", unless an entry that is lost made its signers contacts"
+	}
 	if len(change.Skipped) > 0 {
 		return fmt.Sprintf("applied except at %s, where %s", strings.Trim(fmt.Sprint(change.Skipped), "[]"), why)
 	}

@@ -26,6 +26,8 @@ type Impact struct {
 	Dependent int `json:"dependent"`
 	// InDoubt counts the unauthorized changes that are not among Proven, since they may have rested on a false seal.
 	InDoubt int `json:"in_doubt,omitempty"`
+	// Unproven counts those that are not among Proven since a lost entry may have given their keys authority.
+	Unproven int `json:"unproven,omitempty"`
 	// Partial is set after a flood, when the amounts are of only some of the verdicts. The counts and the holders that exist are of all.
 	Partial bool `json:"partial,omitempty"`
 	// GivesUp says that entries or branches are gone too. No count and no group of holders covers those.
@@ -171,6 +173,8 @@ func (im *Impact) count(c Case) {
 		case c.Doubt(change) != nil:
 			im.InDoubt++
 			continue
+		case c.lacksLostAuthority(change):
+			im.Unproven++
 		case change.Class == verdict.Dependent:
 			im.Dependent++
 		case change.Class == verdict.Voided && change.Forged == rules.None:
@@ -257,7 +261,7 @@ func (t *Touched) Label() string {
 
 // IsEmpty reports whether nothing new falls and nobody loses a key.
 func (im *Impact) IsEmpty() bool {
-	return im.Proven+im.Judged+im.Dependent+im.InDoubt+len(im.Victims) == 0
+	return im.Proven+im.Judged+im.Dependent+im.InDoubt+im.Unproven+len(im.Victims) == 0
 }
 
 // Sentences says what a recovery undoes.
@@ -271,6 +275,9 @@ func (im *Impact) Sentences() []string {
 	}
 	sentences := []string{fmt.Sprintf("Undone: %s, %s by the trustees' ruling alone, and %s that relied on those.",
 		Plural(im.Proven, "proven forgery"), Plural(im.Judged, "change"), Plural(im.Dependent, "later change"))}
+	if im.Unproven > 0 {
+		sentences = append(sentences, fmt.Sprintf("Also undone: %s by keys with no authority in what is left of the log. A lost entry may have added them, so ask the holders.", Plural(im.Unproven, "change")))
+	}
 	if im.InDoubt > 0 {
 		sentences = append(sentences, fmt.Sprintf("Also undone: %s that may have rested on a false seal or a lost entry, and whose signers may be honest.", Plural(im.InDoubt, "properly signed change")))
 	}

@@ -87,7 +87,7 @@ type Findings struct {
 	// Inputs are the rest of what the audit was given.
 	Inputs Inputs `json:"inputs,omitzero"`
 
-	// MostListed, unless 0, takes the place of verdict.MaxListed for Quarantine.
+	// MostListed, unless 0, takes the place of verdict.MaxListed for Quarantine and Irregular.
 	MostListed int `json:"-"`
 
 	// ledger is every verdict, to be written, and lines is the same to be read. They

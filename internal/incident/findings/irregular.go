@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
@@ -70,6 +71,22 @@ type Irregulars struct {
 	Doubtful int `json:"doubtful"`
 	// Undated counts the transfers that may have lapsed, and that too few witnesses dated.
 	Undated int `json:"undated,omitempty"`
+	// Unlisted is set if a flood has kept some off the list. Releases up to 0.18.0 leave it out.
+	Unlisted *UnlistedIrregular `json:"unlisted,omitempty"`
+}
+
+// UnlistedIrregular is what the leads need of the unlisted irregular changes that IsIntruders passes. The state bounds its size.
+type UnlistedIrregular struct {
+	// First is the index of the first, or 0.
+	First uint64 `json:"first,omitempty"`
+	// Gainers are the holders that those enrol or transfer numbers to.
+	Gainers []entry.HolderID `json:"gainers,omitempty"`
+}
+
+// IsIntruders reports whether an irregular change with this doubt and decision is a lead. A lead undoes nothing.
+// Nearly every seal after a forgery is false, and no honest leader logs a change twice on a true state.
+func IsIntruders(doubt Doubt, decision Decision) bool {
+	return (doubt == "" || doubt == DoubtSeal || doubt == DoubtCopy) && decision != Keep
 }
 
 // DescribeRemark lays out the change that a remark is about.

@@ -146,3 +146,16 @@ func TestAFloodOfNewKeysHidesNoMembersKey(t *testing.T) {
 		t.Errorf("%d keys are remembered, and the thief's among them: %t", len(forgers), forgers[thief.Key.Public()])
 	}
 }
+
+func TestAnIrregularSaleThatAFloodKeepsOffTheListIsFollowed(t *testing.T) {
+	s := explaintest.New(t)
+	victim, thief := s.Member("VICTIM", "10.1.0.0/16"), s.Enrol("THIEF")
+	sale := s.Do(&entry.Transfer{From: victim.ID, To: thief.ID, Range: s.Block("10.1.0.0/24")}, victim.Key, thief.Key)
+	c, state, log := s.Audit()
+	c.Irregulars = findings.Irregulars{Found: 1, Unlisted: &findings.UnlistedIrregular{First: sale, Gainers: []entry.HolderID{thief.ID}}}
+	l, err := Follow(t.Context(), c, state, log, Options{})
+	incidenttest.Check(t, err)
+	if l.From != sale || l.Open != 1 || l.Holders[0].ID != thief.ID || l.Unlisted > 0 {
+		t.Errorf("the leads are %+v", l)
+	}
+}

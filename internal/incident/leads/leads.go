@@ -39,7 +39,7 @@ type Leads struct {
 	Ask      []*Question    `json:"ask"`
 	// StoppedAt, unless 0, is the entry at which there had been too many transfers to follow any more.
 	StoppedAt uint64 `json:"stopped_at,omitempty"`
-	// Unlisted counts the irregular changes that the findings leave out after a flood, so that they were not followed.
+	// Unlisted counts the irregular changes that an earlier release's findings leave out after a flood, so that they were not followed.
 	Unlisted int `json:"unlisted,omitempty"`
 }
 
@@ -122,7 +122,9 @@ func Follow(ctx context.Context, c explain.Case, s *state.State, log explain.Log
 	if err := m.readFrom(ctx, l.From); err != nil {
 		return nil, err
 	}
-	l.StoppedAt, l.Unlisted = m.stoppedAt, max(0, c.Irregulars.Found-len(c.Irregular))
+	if l.StoppedAt = m.stoppedAt; c.Irregulars.Unlisted == nil {
+		l.Unlisted = max(0, c.Irregulars.Found-len(c.Irregular))
+	}
 	sum := newSummary(c, s, known, l)
 	for _, t := range m.trace() {
 		sum.addGain(t)

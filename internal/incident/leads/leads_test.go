@@ -151,3 +151,24 @@ func TestAThiefCannotSilenceARobbedHolderByAForgedGift(t *testing.T) {
 		t.Errorf("%d transfers are open, and the question is %+v", l.Open, l.Ask[0])
 	}
 }
+
+// The log cannot tell an honest key that a lost entry added from a forger's, and an intruder may have chosen what is lost.
+func TestAKeyThatALostEntryMayHaveAddedIsALeadButNoProvenForger(t *testing.T) {
+	s := explaintest.New(t)
+	seller, buyer := s.Member("SELLER", "10.1.0.0/16"), s.Enrol("BUYER")
+	before := s.Sell(seller.With(sig.GenerateKey()), buyer, "10.1.0.0/24")
+	lost := s.Enrol("LOST").Key
+	after := s.Sell(seller.With(lost), buyer, "10.1.1.0/24")
+	c, state, log := s.Audit()
+	c.FirstLost = new(before + 1)
+	if im := c.Impact(); im.Proven != 1 || im.Unproven != 1 || im.Last.Index != after {
+		t.Errorf("the trustees are told: %v", im.Sentences())
+	}
+	if why := c.Why(c.Skipped(after)); !strings.Contains(why, "lost") || strings.Contains(c.Why(c.Skipped(before)), "lost") {
+		t.Errorf("the later sale falls since %s", why)
+	}
+	l, err := Follow(t.Context(), c, state, log, Options{})
+	if err != nil || !slices.ContainsFunc(l.Keys, func(k *Key) bool { return k.Key == lost.Public() }) {
+		t.Errorf("the leads are %+v: %v", l, err)
+	}
+}

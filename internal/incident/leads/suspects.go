@@ -41,6 +41,9 @@ func Start(c explain.Case) uint64 {
 			start = min(start, change.Index)
 		}
 	}
+	if rest := c.Irregulars.Unlisted; rest != nil && rest.First > 0 {
+		start = min(start, rest.First)
+	}
 	for _, theft := range c.Ruling.Stolen {
 		start = min(start, theft.From)
 	}
@@ -48,9 +51,7 @@ func Start(c explain.Case) uint64 {
 }
 
 func isIntruders(irregular *findings.Change) bool {
-	// A lead undoes nothing. Nearly every seal after a forgery is false, and no honest leader logs a change twice on a true state.
-	isSuspect := !irregular.Doubtful || irregular.Doubt == findings.DoubtSeal || irregular.Doubt == findings.DoubtCopy
-	return isSuspect && irregular.Decision != findings.Keep
+	return (!irregular.Doubtful || irregular.Doubt != "") && findings.IsIntruders(irregular.Doubt, irregular.Decision)
 }
 
 // suspects are the holders and keys that something points at.
@@ -96,6 +97,11 @@ func newSuspects(c explain.Case, s *state.State, o Options) *suspects {
 	for _, change := range c.Irregular {
 		if isIntruders(&change) && (change.Op == entry.CodeTransfer.String() || change.Op == entry.CodeEnrol.String()) {
 			k.link(change.Parties[len(change.Parties)-1], Gained)
+		}
+	}
+	if rest := c.Irregulars.Unlisted; rest != nil {
+		for _, id := range rest.Gainers {
+			k.link(id, Gained)
 		}
 	}
 	k.addKeys(c, s)

@@ -38,7 +38,7 @@ func (l *Leads) Sentences() (sentences []string) {
 		sentences = append(sentences, fmt.Sprintf("INCOMPLETE: there are too many transfers to follow past entry %d. Go on with `cadastre explain leads: --from %[1]d`.", l.StoppedAt))
 	}
 	if l.Unlisted > 0 {
-		sentences = append(sentences, fmt.Sprintf("INCOMPLETE: a flood has kept %s off the list, and out of this search. Audit again with --irregular void: all that falls is followed.",
+		sentences = append(sentences, fmt.Sprintf("INCOMPLETE: a flood has kept %s off the list, and out of this search. Run the audit again with this release.",
 			explain.Plural(l.Unlisted, "irregular change")))
 	}
 	return sentences

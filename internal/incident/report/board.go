@@ -110,6 +110,8 @@ func headline(c explain.Case, im *explain.Impact) string {
 		return "Part of the log could be read from no copy. Changes after it may fail for that reason alone."
 	case im.Proven > 0:
 		return "The registry's log holds forged changes."
+	case im.Unproven > 0:
+		return "The registry's log holds changes that are forged, unless entries that are lost gave their keys authority."
 	case im.InDoubt > 0:
 		return "No forgery is proven, but the registry has served a false state, and changes that may have rested on it fall."
 	case !im.IsEmpty():

@@ -25,6 +25,8 @@ type irregular struct {
 	index uint64
 	id    entry.ID
 	kind  rules.Irregularity
+	// gainer is the holder that it enrols or transfers numbers to, or else the pool.
+	gainer entry.HolderID
 	// doubt is set only by doubts.mark.
 	doubt findings.Doubt
 	// noAlarm is as in findings.Change.
@@ -54,6 +56,10 @@ func findIrregular(r *replay.Result, first uint64, timings *spill.Array[timing])
 			}
 			change := remark.Action().Change
 			c := irregular{index: remark.Index, id: change.ID(), kind: cmp.Or(remark.Irregular, later), byStretch: remark.Irregular != rules.Regular, voided: remark.Voided}
+			if code := change.Op.Code(); code == entry.CodeTransfer || code == entry.CodeEnrol {
+				parties := change.Parties()
+				c.gainer = parties[len(parties)-1]
+			}
 			// An intruder can make any change dependent with a decoy, so that excuses no other fault.
 			if c.kind == rules.PartOfName && isCutShort(change.Op.(*entry.RecordOp), verdicts.Find(c.index)) {
 				c.kind = cmp.Or(remark.Besides, later, rules.PartOfName)
@@ -141,6 +147,7 @@ func before(all iter.Seq[irregular], end uint64) iter.Seq[irregular] {
 func listIrregular(f *findings.Findings, all iter.Seq[irregular], decision func(irregular) findings.Decision, replays ...*replay.Result) {
 	// Those that need a ruling each come first, so that no flood crowds them out. Nor may any crowd out an alarm.
 	var urgent, rest, quiet []irregular
+	most := cmp.Or(f.MostListed, verdict.MaxListed)
 	for c := range all {
 		if c.excused {
 			continue
@@ -152,13 +159,19 @@ func listIrregular(f *findings.Findings, all iter.Seq[irregular], decision func(
 		} else if c.doubt != "" && decision(c) == "" {
 			list = &urgent
 		}
-		if len(*list) < verdict.MaxListed {
+		if len(*list) < most {
 			*list = append(*list, c)
 		}
 	}
 	listed := map[uint64]irregular{}
-	for _, c := range slices.Concat(urgent, rest, quiet)[:min(f.Irregulars.Found, verdict.MaxListed)] {
+	for _, c := range slices.Concat(urgent, rest, quiet)[:min(f.Irregulars.Found, most)] {
 		listed[c.index] = c
+	}
+	if f.Irregulars.Found > most {
+		f.Irregulars.Unlisted = leadsOf(all, func(c irregular) bool {
+			_, isListed := listed[c.index]
+			return !isListed && !c.excused && findings.IsIntruders(c.doubt, decision(c))
+		})
 	}
 	for _, r := range replays {
 		for remark := range r.Remarks(0) {
@@ -171,6 +184,21 @@ func listIrregular(f *findings.Findings, all iter.Seq[irregular], decision func(
 		}
 	}
 	slices.SortFunc(f.Irregular, findings.ByIndex)
+}
+
+// leadsOf sums up the chosen changes. An intruder picks what a flood crowds out of the list, so the leads cannot go by that alone.
+func leadsOf(all iter.Seq[irregular], isChosen func(irregular) bool) *findings.UnlistedIrregular {
+	leads, known := new(findings.UnlistedIrregular), map[entry.HolderID]bool{entry.Pool: true}
+	for c := range all {
+		if !isChosen(c) {
+			continue
+		}
+		leads.First = min(cmp.Or(leads.First, c.index), c.index)
+		if !known[c.gainer] {
+			known[c.gainer], leads.Gainers = true, append(leads.Gainers, c.gainer)
+		}
+	}
+	return leads
 }
 
 func countIrregular(n *findings.Irregulars, c irregular, decision findings.Decision) {

@@ -1,12 +1,14 @@
 package ruling
 
 import (
+	"reflect"
 	"runtime"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/spill"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/incidenttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -60,5 +62,25 @@ func TestAMonitorHearsOfAClaimThatALaterRoundShowsToBeFalse(t *testing.T) {
 	}
 	if c, _ := FirstIrregular(t.Context(), nil, time.Time{}, result, claim+2, t.TempDir()); c != nil {
 		t.Errorf("in the next round it finds %+v", c)
+	}
+}
+
+func TestAFloodOfIrregularChangesKeepsWhoGainedByTheUnlistedOnes(t *testing.T) {
+	key, block := sig.KeyFromSeed([32]byte{2}), number.Single(number.ASN, number.From64(64500))
+	var l incidenttest.Log
+	seller, thief := l.Enrol("SELLER", key), l.Enrol("THIEF", key)
+	l.Add(&entry.AddNumbers{Range: block}, incidenttest.RegistrarsKey)
+	l.Add(&entry.Transfer{From: entry.Pool, To: seller, Range: block}, incidenttest.RegistrarsKey, key)
+	for range 3 {
+		l.Add(&entry.SetFields{Holder: thief, Fields: entry.Fields{}.With(entry.FieldHandle, "THIEF")}, key)
+	}
+	unapproved, _ := l.Add(&entry.Transfer{From: seller, To: thief, Range: block}, key)
+	result := l.Replay(t)
+	for decision, want := range map[findings.Decision]findings.UnlistedIrregular{"": {First: unapproved - 1, Gainers: []entry.HolderID{thief}}, findings.Keep: {}} {
+		f := &findings.Findings{MostListed: 2}
+		listIrregular(f, findIrregular(result, 0, spill.NewArray[timing](t.TempDir())), func(irregular) findings.Decision { return decision }, result)
+		if len(f.Irregular) != 2 || !reflect.DeepEqual(f.Irregulars.Unlisted, &want) {
+			t.Errorf("with the decision %q, %d are listed, and the rest come to %+v", decision, len(f.Irregular), f.Irregulars.Unlisted)
+		}
 	}
 }
