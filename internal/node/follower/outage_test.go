@@ -152,6 +152,13 @@ func TestSlowWitnessesStillKeepAFollowerFromAnOldCheckpoint(t *testing.T) {
 	}
 }
 
+// Witnesses that hang may only be slow, and about to show later rounds. No mirror can speak for them here.
+func TestAFollowerThatHearsNoCosignerGivesTheWitnessesTheirWholeTime(t *testing.T) {
+	if silence := (outage{witnesses: hangs}).silences(t)[0]; silence < callLimit {
+		t.Errorf("it would answer after %v", silence)
+	}
+}
+
 func TestAFollowerGivesFiltersInAnOutageOnlyWhileTheWitnessesVouchForIt(t *testing.T) {
 	testenv.Slow(t)
 	for name, c := range map[string]struct {

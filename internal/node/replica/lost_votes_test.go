@@ -73,6 +73,7 @@ func (g *registry) meetLostRound(i int, next server.Submission) (isSaved bool) {
 }
 
 // A witness cannot tell that no mirror will escrow the round that it voted for, and nobody tells it.
+// This would also pass if witnesses simply voted twice, which the next test forbids.
 func TestKnownIssueALostRoundWithAQuorumOfVotesStopsWrites(t *testing.T) {
 	testenv.Slow(t)
 	g := newRegistry(t, 3)
@@ -88,6 +89,7 @@ func TestKnownIssueALostRoundWithAQuorumOfVotesStopsWrites(t *testing.T) {
 }
 
 // Only a quorum of mirrors that lie or lose their disks can bring this about.
+// A witness cannot tell that no mirror will escrow the round that it voted for, so it must vote for no rival.
 func TestALostRoundWithAQuorumOfVotesIsSavedOnceOrNeverWhateverEndsTheWait(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
@@ -108,7 +110,7 @@ func TestALostRoundWithAQuorumOfVotesIsSavedOnceOrNeverWhateverEndsTheWait(t *te
 			lost, next := g.fresh(), g.fresh()
 			holder := loseVotedRound(g, lost, "", 3)
 			if g.meetLostRound((holder+1)%3, next) {
-				c.copies = 0 // a rival has its place
+				t.Fatal("a rival of the lost round is saved")
 			}
 			g.silence()
 			c.end(g, holder)

@@ -272,12 +272,12 @@ func (g *registry) restartLastReplicaBehind() (*running, savedChange) {
 	return r, saved[0]
 }
 
-func TestTheLastReplicaTwoRoundsBehindShowsNoOldRDAPOrWHOISAndCatchesUpFromAMirror(t *testing.T) {
+func TestTheLastReplicaTwoRoundsBehindShowsNoOldStateAndCatchesUpFromAMirror(t *testing.T) {
 	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	r, lacked := g.restartLastReplicaBehind()
-	if r.View() != nil && !r.readiness.isAlone() {
-		t.Fatal("it answers readers who cannot tell, though the witnesses show that it lacks a saved round")
+	if r.View() != nil {
+		t.Fatal("it answers, though the witnesses show that it lacks a saved round")
 	}
 	g.silence()
 	g.eventually("it answers with that round", func() bool {

@@ -8,10 +8,10 @@ import (
 	"time"
 )
 
-// isBlamedWhileBusy replays with a worker that takes no batches for some seconds, as when they wait behind other workers' reads of its disk.
-// It answers every other call. The result must be right.
-func (s *scene) isBlamedWhileBusy() bool {
-	const blamed, spell = "cannot reach each other", 8 * time.Second
+// isBlamedWhileBusy replays with a worker that takes no batches for a spell, as when they wait behind other workers' reads of its disk.
+// It answers every other call. A spell of 0 lasts until a worker is blamed. The result must be right.
+func (s *scene) isBlamedWhileBusy(spell time.Duration) bool {
+	const blamed = "cannot reach each other"
 	// Once a worker is blamed the spell has nothing more to show, and every call that still waits is answered.
 	free := make(chan struct{})
 	endBusySpell := sync.OnceFunc(func() { close(free) })
@@ -21,7 +21,9 @@ func (s *scene) isBlamedWhileBusy() bool {
 			endBusySpell()
 		}
 		if m.number == 0 && is(r, "batches") {
-			beginBusySpell()
+			if spell > 0 {
+				beginBusySpell()
+			}
 			hang(r, free)
 		}
 	}
@@ -33,15 +35,16 @@ func (s *scene) isBlamedWhileBusy() bool {
 
 func TestAWorkerTooBusyToTakeBatchesCostsOnlyTime(t *testing.T) {
 	withFault(t, func(s *scene) {
-		if !s.isBlamedWhileBusy() {
+		if !s.isBlamedWhileBusy(0) {
 			s.needsEvenShares()
+			s.Errorf("nothing says why its work was done again:\n%s", s.text())
 		}
 	})
 }
 
 func TestKnownIssueABusyWorkerIsTakenForCutOff(t *testing.T) {
 	awaitStage(t)
-	if emptyScene(t).isBlamedWhileBusy() {
+	if emptyScene(t).isBlamedWhileBusy(8 * time.Second) {
 		t.Skip("known issue: a worker that answers every other call is dropped, and its work is done again")
 	}
 }
