@@ -75,18 +75,22 @@ func failedSubmit(t testing.TB, chain *trust.Chain, replica string, change *clie
 // proxy stands between a client and a server. Edit sees each request with a
 // function that forwards it, and returns the status and body of the reply.
 func proxy(t testing.TB, target string, edit func(r *http.Request, forward func() (int, []byte)) (int, []byte)) string {
-	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s := httptest.NewServer(editing(http.DefaultClient, target, edit))
+	t.Cleanup(s.Close)
+	return s.URL
+}
+
+func editing(web *http.Client, target string, edit script) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		status, body := edit(r, func() (int, []byte) {
 			request := must(http.NewRequest(r.Method, target+r.URL.RequestURI(), bytes.NewReader(must(io.ReadAll(r.Body)))))
-			response := must(http.DefaultClient.Do(request)) //nolint:bodyclose // closed below
+			response := must(web.Do(request)) //nolint:bodyclose // closed below
 			defer response.Body.Close()
 			return response.StatusCode, must(io.ReadAll(response.Body))
 		})
 		w.WriteHeader(status)
 		_, _ = w.Write(body)
-	}))
-	t.Cleanup(s.Close)
-	return s.URL
+	})
 }
 
 func holderAt(t *testing.T, c *client.Client, query string) string {

@@ -14,8 +14,6 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/base/sleep"
-	"meridian.example/cadastre/internal/node/server/servertest"
-	"meridian.example/cadastre/internal/testenv"
 )
 
 var well = api.Status{Leader: "replica-1", Serving: true, Checkpoint: checkpoint.Number{Epoch: 1, Size: 9}}
@@ -44,11 +42,11 @@ type pair struct {
 }
 
 // client returns a client of the pair. The replica that ails gives status, or is silent if that is nil.
-func (p *pair) client(t *testing.T, r *servertest.Registry, status *api.Status, first, second script) *client.Client {
+func (p *pair) client(t *testing.T, r *bubble, status *api.Status, first, second script) *client.Client {
 	p.release = make(chan struct{})
 	var urls []string
 	for number := int32(1); number <= 2; number++ {
-		urls = append(urls, proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+		urls = append(urls, r.proxy(t, func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
 			switch req.URL.Path {
 			case api.PathSubmit:
 				p.requests.Add(1)
@@ -86,75 +84,78 @@ func TestUpdateDoesNotWaitOutAnAilingReplicaAndIsSavedOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r, change := aliceWrites(t)
-			size := r.View().Tree.N
-			var p pair
-			landed := make(chan struct{})
-			late := func(_ *http.Request, forward func() (int, []byte)) (int, []byte) {
-				defer close(landed)
-				return forward()
-			}
-			saved := must(p.client(t, r, status, late, saves).Submit(t.Context(), change))
-			if p.heldOut.Load() {
-				t.Error("the client waited, though the other replica was well")
-			}
-			close(p.release)
-			<-landed
-			if must(saved.Verify(r.Trust)).ID != change.ID() || r.View().Tree.N != size+2 || p.requests.Load() != 2 {
-				t.Errorf("%d requests made %d new entries", p.requests.Load(), r.View().Tree.N-size)
-			}
+			inBubble(t, func(t *testing.T, r *bubble, change *client.Change) {
+				size := r.View().Tree.N
+				var p pair
+				landed := make(chan struct{})
+				late := func(_ *http.Request, forward func() (int, []byte)) (int, []byte) {
+					defer close(landed)
+					return forward()
+				}
+				saved := must(p.client(t, r, status, late, saves).Submit(t.Context(), change))
+				if p.heldOut.Load() {
+					t.Error("the client waited, though the other replica was well")
+				}
+				close(p.release)
+				<-landed
+				if must(saved.Verify(r.Trust)).ID != change.ID() || r.View().Tree.N != size+2 || p.requests.Load() != 2 {
+					t.Errorf("%d requests made %d new entries", p.requests.Load(), r.View().Tree.N-size)
+				}
+			})
 		})
 	}
 }
 
 func TestUpdateAtAFrozenLeaderAwaitsTheElectionAtAnotherReplica(t *testing.T) {
-	testenv.Slow(t)
-	r, change := aliceWrites(t)
-	p := pair{other: &api.Status{Serving: true, Checkpoint: checkpoint.Number{Epoch: 1, Size: 1000}, Problem: "no leader"}}
-	c := p.client(t, r, nil, drops, saves)
-	defer close(p.release)
-	if must(c.Submit(t.Context(), change)); p.heldOut.Load() {
-		t.Error("the client waited for the frozen replica")
-	}
+	inBubble(t, func(t *testing.T, r *bubble, change *client.Change) {
+		p := pair{other: &api.Status{Serving: true, Checkpoint: checkpoint.Number{Epoch: 1, Size: 1000}, Problem: "no leader"}}
+		c := p.client(t, r, nil, drops, saves)
+		defer close(p.release)
+		if must(c.Submit(t.Context(), change)); p.heldOut.Load() {
+			t.Error("the client waited for the frozen replica")
+		}
+	})
 }
 
 func TestUpdateDoesNotWaitAtALeaderThatHasBeenReplaced(t *testing.T) {
-	r, change := aliceWrites(t)
-	later := well
-	later.Term++
-	p := pair{other: &later}
-	c := p.client(t, r, &well, drops, saves)
-	defer close(p.release)
-	if must(c.Submit(t.Context(), change)); p.heldOut.Load() {
-		t.Error("the client waited for the leader of an earlier term")
-	}
+	inBubble(t, func(t *testing.T, r *bubble, change *client.Change) {
+		later := well
+		later.Term++
+		p := pair{other: &later}
+		c := p.client(t, r, &well, drops, saves)
+		defer close(p.release)
+		if must(c.Submit(t.Context(), change)); p.heldOut.Load() {
+			t.Error("the client waited for the leader of an earlier term")
+		}
+	})
 }
 
 func TestUpdateDoesNotWaitOutAStandInThatIsCutOffToo(t *testing.T) {
-	r, change := aliceWrites(t)
-	var requests, heldOut atomic.Int32
-	var urls []string
-	for range 3 {
-		var cutOff atomic.Bool
-		urls = append(urls, proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
-			switch {
-			case req.URL.Path == api.PathStatus && cutOff.Load():
-				return http.StatusOK, must(json.Marshal(api.Status{Serving: true, Checkpoint: well.Checkpoint}))
-			case req.URL.Path == api.PathStatus:
-				return http.StatusOK, must(json.Marshal(well))
-			case req.URL.Path == api.PathSubmit && requests.Add(1) <= 2:
-				cutOff.Store(true)
-				if sleep.For(t.Context(), 2900*time.Millisecond) {
-					heldOut.Add(1)
+	inBubble(t, func(t *testing.T, r *bubble, change *client.Change) {
+		var requests, heldOut atomic.Int32
+		var urls []string
+		for range 3 {
+			var cutOff atomic.Bool
+			urls = append(urls, r.proxy(t, func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+				switch {
+				case req.URL.Path == api.PathStatus && cutOff.Load():
+					return http.StatusOK, must(json.Marshal(api.Status{Serving: true, Checkpoint: well.Checkpoint}))
+				case req.URL.Path == api.PathStatus:
+					return http.StatusOK, must(json.Marshal(well))
+				case req.URL.Path == api.PathSubmit && requests.Add(1) <= 2:
+					cutOff.Store(true)
+					if sleep.For(t.Context(), 2900*time.Millisecond) {
+						heldOut.Add(1)
+					}
+					return drops(req, forward)
 				}
-				return drops(req, forward)
-			}
-			return forward()
-		}))
-	}
-	if must(open(t, r.Trust, t.TempDir(), urls...).Submit(t.Context(), change)); heldOut.Load() == 2 {
-		t.Error("the client waited, though the third replica was well")
-	}
+				return forward()
+			}))
+		}
+		if must(open(t, r.Trust, t.TempDir(), urls...).Submit(t.Context(), change)); heldOut.Load() == 2 {
+			t.Error("the client waited, though the third replica was well")
+		}
+	})
 }
 
 func TestStandInsRefusalWaitsForTheFirstRequest(t *testing.T) {
@@ -174,16 +175,17 @@ func TestStandInsRefusalWaitsForTheFirstRequest(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r, change := aliceWrites(t)
-			var p pair
-			standIn := func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
-				time.AfterFunc(100*time.Millisecond, func() { close(p.release) })
-				return c.standIn(req, forward)
-			}
-			_, err := p.client(t, r, nil, c.first, standIn).Submit(t.Context(), change)
-			if client.OutcomeOf(err) != c.want || p.requests.Load() != 2 {
-				t.Errorf("got %v after %d requests, want %s", err, p.requests.Load(), c.want)
-			}
+			inBubble(t, func(t *testing.T, r *bubble, change *client.Change) {
+				var p pair
+				standIn := func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+					time.AfterFunc(100*time.Millisecond, func() { close(p.release) })
+					return c.standIn(req, forward)
+				}
+				_, err := p.client(t, r, nil, c.first, standIn).Submit(t.Context(), change)
+				if client.OutcomeOf(err) != c.want || p.requests.Load() != 2 {
+					t.Errorf("got %v after %d requests, want %s", err, p.requests.Load(), c.want)
+				}
+			})
 		})
 	}
 }
@@ -200,125 +202,122 @@ func TestLateUpdatesAreNotSentTwiceWhenNoReplicaIsBetter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r, change := aliceWrites(t)
-			var sent, asked atomic.Int32
-			var urls []string
-			for range replicas {
-				urls = append(urls, proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
-					switch req.URL.Path {
-					case api.PathSubmit:
-						sent.Add(1)
-						time.Sleep(wait)
-					case api.PathStatus:
-						asked.Add(1)
-						time.Sleep(c.delay)
-						return http.StatusOK, must(json.Marshal(c.status))
-					}
-					return forward()
-				}))
-			}
-			user := open(t, r.Trust, t.TempDir(), urls...)
-			began := time.Now()
-			var wg sync.WaitGroup
-			for range writes {
-				wg.Go(func() {
-					if _, err := user.Submit(t.Context(), change); err != nil {
-						t.Error(err)
-					}
-				})
-			}
-			wg.Wait()
-			// Each replica is compared at most five times a second, in two requests.
-			mostAsked := int32(time.Since(began).Seconds() * replicas * 5 * 2)
-			if sent.Load() != writes || asked.Load() > mostAsked {
-				t.Errorf("%d writes made %d requests, and %d for a status", writes, sent.Load(), asked.Load())
-			}
+			inBubble(t, func(t *testing.T, r *bubble, change *client.Change) {
+				var sent, asked atomic.Int32
+				var urls []string
+				for range replicas {
+					urls = append(urls, r.proxy(t, func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+						switch req.URL.Path {
+						case api.PathSubmit:
+							sent.Add(1)
+							time.Sleep(wait)
+						case api.PathStatus:
+							asked.Add(1)
+							time.Sleep(c.delay)
+							return http.StatusOK, must(json.Marshal(c.status))
+						}
+						return forward()
+					}))
+				}
+				user := open(t, r.Trust, t.TempDir(), urls...)
+				began := time.Now()
+				var wg sync.WaitGroup
+				for range writes {
+					wg.Go(func() {
+						if _, err := user.Submit(t.Context(), change); err != nil {
+							t.Error(err)
+						}
+					})
+				}
+				wg.Wait()
+				// Each replica is compared at most five times a second, in two requests.
+				mostAsked := int32(time.Since(began).Seconds() * replicas * 5 * 2)
+				if sent.Load() != writes || asked.Load() > mostAsked {
+					t.Errorf("%d writes made %d requests, and %d for a status", writes, sent.Load(), asked.Load())
+				}
+			})
 		})
 	}
 }
 
 func TestDraftDoesNotWaitOutAFrozenReplica(t *testing.T) {
-	r, change := aliceWrites(t)
-	var asked, waitedOut atomic.Bool
-	freezeFirst := func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
-		if asked.CompareAndSwap(false, true) {
-			select {
-			case <-req.Context().Done():
-			case <-time.After(1900 * time.Millisecond):
-				waitedOut.Store(true)
+	inBubble(t, func(t *testing.T, r *bubble, change *client.Change) {
+		var asked, waitedOut atomic.Bool
+		freezeFirst := func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+			if asked.CompareAndSwap(false, true) {
+				select {
+				case <-req.Context().Done():
+				case <-time.After(1900 * time.Millisecond):
+					waitedOut.Store(true)
+				}
 			}
+			return forward()
 		}
-		return forward()
-	}
-	c := open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), freezeFirst), proxy(t, r.URL(), freezeFirst))
-	if _, err := c.Draft(t.Context(), change.Op); err != nil || waitedOut.Load() {
-		t.Errorf("got %v; waited for the frozen replica: %v", err, waitedOut.Load())
-	}
+		c := open(t, r.Trust, t.TempDir(), r.proxy(t, freezeFirst), r.proxy(t, freezeFirst))
+		if _, err := c.Draft(t.Context(), change.Op); err != nil || waitedOut.Load() {
+			t.Errorf("got %v; waited for the frozen replica: %v", err, waitedOut.Load())
+		}
+	})
 }
 
 func TestStandInIsFoundThoughAnotherReplicaHasFrozenToo(t *testing.T) {
-	for range 10 { // a starved machine may let the wait for the frozen one run out first
-		if !waitsOutSecondFrozenReplica(t) {
-			return
-		}
-	}
-	t.Error("the client always waited for a frozen replica until it gave up")
-}
-
-func waitsOutSecondFrozenReplica(t *testing.T) bool {
 	const replicas = 3
-	r, change := aliceWrites(t)
-	// The first replica to get the write freezes, and so does the next one that is asked for its status.
-	var ailing, second atomic.Int32
-	var gaveUp, waited atomic.Bool
-	thawed, thaw := context.WithCancel(t.Context())
-	defer thaw()
-	var urls []string
-	for number := int32(1); number <= replicas; number++ {
-		urls = append(urls, proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
-			if req.URL.Path == api.PathSubmit {
-				ailing.CompareAndSwap(0, number)
-			} else if req.URL.Path == api.PathStatus && ailing.Load() != number {
-				second.CompareAndSwap(0, number)
-			}
-			switch {
-			case number == ailing.Load() || number == second.Load():
-				select {
-				case <-req.Context().Done():
-					gaveUp.Store(true)
-				case <-thawed.Done():
+	inBubble(t, func(t *testing.T, r *bubble, change *client.Change) {
+		// The first replica to get the write freezes, and so does the next one that is asked for its status.
+		var ailing, second atomic.Int32
+		var gaveUp, waited atomic.Bool
+		thawed, thaw := context.WithCancel(t.Context())
+		defer thaw()
+		var urls []string
+		for number := int32(1); number <= replicas; number++ {
+			urls = append(urls, r.proxy(t, func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+				if req.URL.Path == api.PathSubmit {
+					ailing.CompareAndSwap(0, number)
+				} else if req.URL.Path == api.PathStatus && ailing.Load() != number {
+					second.CompareAndSwap(0, number)
 				}
-				panic(http.ErrAbortHandler)
-			case req.URL.Path == api.PathStatus:
-				return http.StatusOK, must(json.Marshal(well))
-			case req.URL.Path == api.PathSubmit:
-				waited.Store(gaveUp.Load())
-			}
-			return forward()
-		}))
-	}
-	must(open(t, r.Trust, t.TempDir(), urls...).Submit(t.Context(), change))
-	return waited.Load()
+				switch {
+				case number == ailing.Load() || number == second.Load():
+					select {
+					case <-req.Context().Done():
+						gaveUp.Store(true)
+					case <-thawed.Done():
+					}
+					panic(http.ErrAbortHandler)
+				case req.URL.Path == api.PathStatus:
+					return http.StatusOK, must(json.Marshal(well))
+				case req.URL.Path == api.PathSubmit:
+					waited.Store(gaveUp.Load())
+				}
+				return forward()
+			}))
+		}
+		must(open(t, r.Trust, t.TempDir(), urls...).Submit(t.Context(), change))
+		if waited.Load() {
+			t.Error("the client waited for a frozen replica until it gave up")
+		}
+	})
 }
 
 func TestReceiptIsCheckedThoughItsReplicaFreezesAfterAnswering(t *testing.T) {
-	r, change := aliceWrites(t)
-	var frozen, sent atomic.Int32
-	thawed, thaw := context.WithCancel(t.Context())
-	defer thaw()
-	var urls []string
-	for number := int32(1); number <= 2; number++ {
-		urls = append(urls, proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
-			if req.URL.Path == api.PathSubmit {
-				sent.Add(1)
-				defer frozen.CompareAndSwap(0, number)
-			} else if frozen.Load() == number && req.URL.Path == api.PathHead {
-				<-thawed.Done()
-			}
-			return forward()
-		}))
-	}
-	if must(open(t, r.Trust, t.TempDir(), urls...).Submit(t.Context(), change)); sent.Load() != 1 {
-		t.Errorf("the client gave the receipt up, and sent the change %d times", sent.Load())
-	}
+	inBubble(t, func(t *testing.T, r *bubble, change *client.Change) {
+		var frozen, sent atomic.Int32
+		thawed, thaw := context.WithCancel(t.Context())
+		defer thaw()
+		var urls []string
+		for number := int32(1); number <= 2; number++ {
+			urls = append(urls, r.proxy(t, func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+				if req.URL.Path == api.PathSubmit {
+					sent.Add(1)
+					defer frozen.CompareAndSwap(0, number)
+				} else if frozen.Load() == number && req.URL.Path == api.PathHead {
+					<-thawed.Done()
+				}
+				return forward()
+			}))
+		}
+		if must(open(t, r.Trust, t.TempDir(), urls...).Submit(t.Context(), change)); sent.Load() != 1 {
+			t.Errorf("the client gave the receipt up, and sent the change %d times", sent.Load())
+		}
+	})
 }

@@ -16,8 +16,11 @@ import (
 	"meridian.example/cadastre/internal/base/direct"
 )
 
+// DialNetwork opens every connection. The client's tests replace it, to run on a simulated clock.
+var DialNetwork = net.DialTimeout
+
 func dial(address string, timeout time.Duration) (net.Conn, error) {
-	conn, err := net.DialTimeout("tcp", address, cmp.Or(timeout, ReadAttempt))
+	conn, err := DialNetwork("tcp", address, cmp.Or(timeout, ReadAttempt))
 	if err != nil {
 		return nil, dialError{err}
 	}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,16 +61,50 @@ func (g *registry) recoverWithout(changes ...savedChange) string {
 	return filepath.Join(o.Dir, "seed")
 }
 
-// resend submits a change through a new client of one replica, which an earlier attempt left in doubt.
-func (g *registry) resend(replica string, c savedChange) (index uint64, err error) {
-	sender, err := client.New(g.chain, client.Options{Replicas: []string{replica}, Timeout: 2 * time.Second})
+// resend submits a change through a new client of one replica, which an earlier attempt left in doubt. Alter, if
+// given, edits the replica's results. The first firm result must settle the change: the call ends if it asks again.
+func (g *registry) resend(address string, c savedChange, alter func(*api.Result)) (index uint64, err error) {
+	ctx, cancel := context.WithCancel(g.t.Context())
+	defer cancel()
+	var answered atomic.Bool
+	replica := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	replica.ModifyResponse = func(resp *http.Response) error {
+		if resp.Request.URL.Path != api.PathSubmit || resp.StatusCode != http.StatusOK {
+			return nil
+		}
+		var reply api.SubmitReply
+		if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil {
+			return err
+		}
+		if result := &reply.Results[0]; result.Outcome != api.Unknown && !result.Retry {
+			if answered.Store(true); alter != nil {
+				alter(result)
+			}
+		}
+		body, err := json.Marshal(reply)
+		resp.Body = struct {
+			io.Reader
+			io.Closer
+		}{bytes.NewReader(body), resp.Body}
+		resp.Header.Del("Content-Length")
+		return err
+	}
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathSubmit && answered.Load() {
+			cancel()
+			panic(http.ErrAbortHandler)
+		}
+		replica.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	sender, err := client.New(g.chain, client.Options{Replicas: []string{front.URL}})
 	check(g.t, err)
 	defer sender.Close()
 	change := &client.Change{Change: c.Change, InDoubt: true}
 	for _, d := range c.Documents {
 		change.Documents = append(change.Documents, d)
 	}
-	receipt, err := sender.Submit(g.t.Context(), change)
+	receipt, err := sender.Submit(ctx, change)
 	if receipt == nil {
 		return 0, err
 	}
@@ -92,14 +127,14 @@ func TestSenderOfAChangeThatARecoverySetAsideIsToldSo(t *testing.T) {
 	g.leading()
 	g.eventually("every replica has the verdicts", func() bool { return archive.ReadQuarantine(g.data(2)).Len() == 2 })
 	for _, address := range g.public {
-		if index, err := g.resend("http://"+address, kept); err != nil || index != uint64(kept.index) {
+		if index, err := g.resend(address, kept, nil); err != nil || index != uint64(kept.index) {
 			t.Errorf("the change that stands at %d is at %d: %v", kept.index, index, err)
 		}
-		if _, err := g.resend("http://"+address, unsent); client.OutcomeOf(err) != api.Refused {
+		if _, err := g.resend(address, unsent, nil); client.OutcomeOf(err) != api.Refused {
 			t.Errorf("a change in doubt whose context has ended, and which the log lacks, ends with: %v", err)
 		}
 		for class, c := range map[verdict.Class]savedChange{verdict.Voided: voided, verdict.Dependent: dependent} {
-			index, err := g.resend("http://"+address, c)
+			index, err := g.resend(address, c, nil)
 			if aside, ok := errors.AsType[*client.SetAsideError](err); !ok || aside.Verdict.Class != class || client.OutcomeOf(err) != api.Saved || index != uint64(c.index) {
 				t.Errorf("the %s change ends with: %v", class, err)
 			}
@@ -111,24 +146,10 @@ func TestSenderOfAChangeThatARecoverySetAsideIsToldSo(t *testing.T) {
 		"withheld": func(r *api.Result) { r.Quarantine = nil },
 		"emptied":  func(r *api.Result) { r.Quarantine.Verdicts, r.Quarantine.Proofs = nil, nil },
 	} {
-		liar := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: g.public[0]})
-		liar.ModifyResponse = func(resp *http.Response) error {
-			var reply api.SubmitReply
-			if resp.Request.URL.Path != api.PathSubmit || json.NewDecoder(resp.Body).Decode(&reply) != nil {
-				return nil
-			}
-			reply.Results[0].SetAside = false
-			lie(&reply.Results[0])
-			body, err := json.Marshal(reply)
-			resp.Body = io.NopCloser(bytes.NewReader(body))
-			resp.Header.Del("Content-Length")
-			return err
-		}
-		front := httptest.NewServer(liar)
-		if _, err := g.resend(front.URL, voided); client.OutcomeOf(err) != api.Unknown {
+		hide := func(r *api.Result) { r.SetAside = false; lie(r) }
+		if _, err := g.resend(g.public[0], voided, hide); client.OutcomeOf(err) != api.Unknown {
 			t.Errorf("with the verdicts %s, it ends with: %v", name, err)
 		}
-		front.Close()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -158,31 +159,40 @@ func TestOneWitnessAtTwoAddressesAnswersOnce(t *testing.T) {
 
 func TestCallThatHangsOnAnOldRoundIsAbandonedWhenNeeded(t *testing.T) {
 	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(3, 2)))
-	var hang atomic.Bool
-	hanging := make(chan struct{})
-	nodes[0].Wrap = func(w *witness.Witness) http.Handler {
-		return http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
-			w.Handler().ServeHTTP(rw, r)
-			if r.Method == http.MethodPost && hang.Swap(false) {
-				close(hanging)
-				<-r.Context().Done()
-			}
-		})
-	}
 	wt.Start(nodes...)
 	wt.Wait(nodes...)
-	hang.Store(true)
-	c := collector(t, chain, cosign.Options{})
-	collect(t, c, chain, log.Tree(10))
-	<-hanging
-	nodes[1].Stop()
-	// Less than the five seconds after which the call would fail by itself.
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-	defer cancel()
-	if _, err := c.Collect(ctx, tt.Sign(chain.Current(), log.Tree(20))); err != nil {
-		t.Fatal(err)
-	}
+	testenv.Bubble(t, func(t *testing.T, web *http.Client) {
+		var hung, stopped atomic.Bool
+		hanging := make(chan struct{})
+		faulty := roundTripper(func(r *http.Request) (*http.Response, error) {
+			if stopped.Load() && "http://"+r.URL.Host == nodes[1].URL {
+				return nil, syscall.ECONNREFUSED
+			}
+			resp, err := web.Transport.RoundTrip(r)
+			if err != nil || "http://"+r.URL.Host != nodes[0].URL || r.Method != http.MethodPost || hung.Swap(true) {
+				return resp, err
+			}
+			_ = resp.Body.Close()
+			close(hanging)
+			<-r.Context().Done()
+			return nil, r.Context().Err()
+		})
+		c := collector(t, chain, cosign.Options{Client: cosign.NewClientOver(&http.Client{Transport: faulty})})
+		collect(t, c, chain, log.Tree(10))
+		<-hanging
+		stopped.Store(true)
+		// Less than the five seconds after which the call would fail by itself.
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		if _, err := c.Collect(ctx, tt.Sign(chain.Current(), log.Tree(20))); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
 func TestRecordWithALongRulingTravelsBothWays(t *testing.T) {
 	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(1, 1)))
