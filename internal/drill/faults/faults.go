@@ -27,6 +27,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/faults/traffic"
 	"meridian.example/cadastre/internal/drill/promises"
+	"meridian.example/cadastre/internal/drill/stall"
 )
 
 // Options describe a run.
@@ -120,7 +121,16 @@ func Run(ctx context.Context, o Options) (report *promises.Report, err error) {
 	if len(r.cluster.Followers) == 0 {
 		deck = slices.DeleteFunc(slices.Clone(deck), strikesFollowers)
 	}
-	report, err = r.drill(deck)
+	meter, err := stall.Start(filepath.Dir(r.scratch))
+	if err != nil {
+		return nil, err
+	}
+	defer meter.Stop()
+	r.recorder.With(func(record *promises.Record) { record.Stalls = meter.Reading })
+	began := time.Now()
+	if report, err = r.drill(deck); err != nil { // which may be a wait that ran out
+		err = fmt.Errorf("%w [%s]", err, meter.Reading(began, time.Now()))
+	}
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("the drill was interrupted, and nothing was checked: %w", ctx.Err())
 	}

@@ -42,8 +42,18 @@ func (r *Recorder) With(use func(*Record)) {
 
 // Saw records a violation.
 func (r *Recorder) Saw(p Promise, format string, args ...any) {
-	v := Violation{p, clock(r.Now()) + " " + fmt.Sprintf(format, args...)}
-	r.With(func(r *Record) { r.Seen = append(r.Seen, v) })
+	now := r.Now()
+	v := Violation{p, clock(now) + " " + fmt.Sprintf(format, args...)}
+	r.With(func(record *Record) {
+		if p == Progress { // Its time limits run within the fault in force, or since the last one.
+			began := r.began.UnixNano()
+			if len(record.Faults) > 0 {
+				began = record.Faults[len(record.Faults)-1].Began
+			}
+			v.Detail += record.stallsDuring(Span{began, now})
+		}
+		record.Seen = append(record.Seen, v)
+	})
 }
 
 // Save writes the record as JSON, compressed with Zstandard.

@@ -44,7 +44,8 @@ func (c *checker) checkOutages() {
 			if s.Result.Outcome == api.Saved && s.Ended <= o.Ended {
 				c.badReply(P4, s.Replica, "took and acknowledged entry %d %s", s.Result.Index, during)
 			} else if o.Alone && first[idOf(s.Entry)] >= noticed.Began && s.Began <= noticed.Ended && (s.Result.Outcome != api.Refused || took > Quickly) {
-				c.broke(P4, "%s did not refuse a new change quickly at %s, %s: it said %s after %s", s.Replica, clock(s.Began), during, s.Result.Outcome, took)
+				c.broke(P4, "%s did not refuse a new change quickly at %s, %s: it said %s after %s%s",
+					s.Replica, clock(s.Began), during, s.Result.Outcome, took, c.stallsDuring(s.Span))
 			}
 		}
 		for _, r := range c.Recoveries {
@@ -68,11 +69,11 @@ func (c *checker) checkReadsDuring(o Outage, during string) {
 				c.broke(P4, "%s was shown an answer as fresh as %s, %s", r.Client, clock(r.Cosigned), during)
 			}
 		case o.Alone:
-			c.broke(P4, "%s could not read at %s, %s: %s", r.Client, clock(r.Ended), during, r.Failure)
+			c.broke(P4, "%s could not read at %s, %s: %s%s", r.Client, clock(r.Ended), during, r.Failure, c.stallsDuring(r.Span))
 		}
 	}
 	if o.Alone && answered == 0 {
-		c.broke(P4, "nothing was read %s", during)
+		c.broke(P4, "nothing was read %s%s", during, c.stallsDuring(o.Span))
 	}
 }
 
@@ -82,7 +83,7 @@ func (c *checker) checkCalms() {
 		if !slices.ContainsFunc(c.Writes, func(w Write) bool {
 			return w.Result.Outcome == api.Saved && w.within(calm) && first[idOf(w.Entry)] >= calm.Began
 		}) {
-			c.broke(Progress, "no new change was saved from %s to %s, with no fault in force", clock(calm.Began), clock(calm.Ended))
+			c.broke(Progress, "no new change was saved from %s to %s, with no fault in force%s", clock(calm.Began), clock(calm.Ended), c.stallsDuring(calm))
 		}
 	}
 }

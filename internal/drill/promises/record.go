@@ -47,6 +47,18 @@ type Record struct {
 	Recoveries []Recovery
 	// Seen are violations that only the one who drives the nodes can notice.
 	Seen []Violation
+
+	// Stalls, if set, says how the machine stalled between two times. It is printed with each missed
+	// time limit, and decides nothing. It is not saved.
+	Stalls func(from, to time.Time) string `json:"-"`
+}
+
+// stallsDuring is what follows the report of a time limit that was missed in s.
+func (r *Record) stallsDuring(s Span) string {
+	if r.Stalls == nil {
+		return ""
+	}
+	return " [" + r.Stalls(time.Unix(0, s.Began), time.Unix(0, s.Ended)) + "]"
 }
 
 // A Span is a stretch of time, in Unix nanoseconds. Spans from different machines
