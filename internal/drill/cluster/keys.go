@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"meridian.example/cadastre/internal/drill/seeded"
 	"meridian.example/cadastre/sig"
 )
 
@@ -37,7 +38,7 @@ func (c *Cluster) keyFile(name string) string { return filepath.Join(c.Dir, "key
 // NewKey returns the key of this name among the cluster's, making it if need be.
 func (c *Cluster) NewKey(name string) (file string, key *sig.PrivateKey, err error) {
 	file = c.keyFile(name)
-	key = sig.GenerateKey()
+	key = seeded.KeyAt(file)
 	if err = sig.WriteKeyFile(file, key); errors.Is(err, fs.ErrExist) {
 		key, err = sig.ReadKeyFile(file)
 	}

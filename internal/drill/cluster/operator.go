@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"meridian.example/cadastre/internal/drill/seeded"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 )
@@ -21,7 +22,7 @@ func (c *Cluster) replaceOperator(dir, seed string) error {
 	c.Keys.OperatorEpoch = 0
 	next, err := sig.ReadKeyFile(filepath.Join(dir, "operator.key"))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && next.Public() == old.Public() {
-		next, err = sig.GenerateKey(), nil
+		next, err = seeded.KeyAt(c.Keys.Operator), nil
 		c.Keys.OperatorEpoch = uint64(len(archive.ReadRecords(seed)))
 	}
 	if err != nil {

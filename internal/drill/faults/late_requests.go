@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/faults/traffic"
 	"meridian.example/cadastre/internal/drill/promises"
+	"meridian.example/cadastre/internal/drill/seeded"
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/sig"
@@ -41,7 +42,7 @@ func (r *run) lateRequest() (activeFault, error) {
 		return activeFault{}, err
 	}
 	defer replica.Close()
-	late := operator.Holding{What: "key:" + sig.GenerateKey().Public().String()}
+	late := operator.Holding{What: "key:" + seeded.KeyAt(r.scratch).Public().String()}
 	if err := r.insist(func(ctx context.Context) (err error) {
 		if late.Ticket, err = replica.Ticket(ctx); err == nil {
 			_, err = replica.Hold(ctx, operator.Holding{What: late.What, Reason: "a drill", For: 24 * time.Hour})

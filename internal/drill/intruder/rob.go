@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/drill/seeded"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -114,7 +115,7 @@ func (r Robbery) steal(in *Intruder) (*Loot, error) {
 	if err != nil {
 		return nil, err
 	}
-	thief := sig.GenerateKey()
+	thief := seeded.KeyAt(r.Disks[0])
 	loot := &Loot{Format: lootFormat, Registry: in.chain.ID(), Epoch: in.chain.Current().Number, Thief: fmt.Sprint("THIEF-", in.Size())}
 	// The enrolment is properly signed, so it stands unless the trustees rule on it.
 	enrolled, err := in.Log(&entry.Enrol{
@@ -129,7 +130,7 @@ func (r Robbery) steal(in *Intruder) (*Loot, error) {
 		return nil, err
 	}
 	for _, holdings := range victims {
-		mole := sig.GenerateKey()
+		mole := seeded.KeyAt(r.Disks[0])
 		contact := in.AddMole(holdings[0].Holder, mole.Public(), registrar)
 		loot.expect(contact, verdict.Unauthorized)
 		for _, h := range holdings {

@@ -4,6 +4,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/drill/seeded"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/receipt"
@@ -43,7 +44,7 @@ func Enrolment(handle string, key *sig.PrivateKey, details entry.Hash, lastResor
 
 // Enrol makes a holder through the honest replica.
 func (s *Site) Enrol(c *client.Client, handle string) (entry.HolderID, *sig.PrivateKey) {
-	key := sig.GenerateKey()
+	key := seeded.Key(s.Name() + " " + handle)
 	r := Must(c.Do(s.Context(), Enrolment(handle, key, entry.Hash{}, true), Keys{key, s.Registrar()}))
 	return Must(entry.ParseChange(r.Entry)).ID(), key
 }
@@ -79,7 +80,7 @@ const PersonalData = "Jane Doe, 1 Private Road"
 
 // Person enrols a holder whose contact has personal data.
 func (s *Site) Person(c *client.Client) (id entry.HolderID, key *sig.PrivateKey, doc document.Key) {
-	key = sig.GenerateKey()
+	key = seeded.Key(s.Name())
 	details := entry.NewDocument([]byte(PersonalData))
 	r := Must(c.Do(s.Context(), Enrolment("ACME", key, details.Hash(), true), Keys{key, s.Registrar()}, details))
 	return Must(entry.ParseChange(r.Entry)).ID(), key, document.Key{Index: r.Index, Hash: details.Hash()}

@@ -11,7 +11,18 @@ import (
 )
 
 // The secret is random, so that no history can be shaped to crowd one shard or slot.
-var secret = [...]uint64{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64() | 1}
+var (
+	secret   [6]uint64
+	poolHash uint32
+)
+
+func init() { DrawSecret(rand.Uint64) }
+
+// DrawSecret replaces the secret of the hashes. A test may call it as its program starts, so that a run can be repeated.
+func DrawSecret(draw func() uint64) {
+	secret = [...]uint64{draw(), draw(), draw(), draw(), draw(), draw() | 1}
+	poolHash = hashHolder(&entry.Pool)
+}
 
 func fold(a, b uint64) uint64 {
 	high, low := bits.Mul64(a, b)
@@ -27,8 +38,6 @@ func hashName(name *[32]byte, within uint32) uint32 {
 }
 
 func hashHolder(id *entry.HolderID) uint32 { return hashName((*[32]byte)(id), 0) }
-
-var poolHash = hashHolder(&entry.Pool)
 
 // hashContact is given the hash of the holder.
 func hashContact(holder uint32, key *sig.PublicKey) uint32 { return hashName((*[32]byte)(key), holder) }

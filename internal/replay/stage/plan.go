@@ -56,6 +56,9 @@ type Plan struct {
 	takesNotes bool
 }
 
+// NewSeed draws a plan's Seed. A test may replace it as its program starts, so that a run can be repeated.
+var NewSeed = func() (uint64, uint64) { return rand.Uint64(), rand.Uint64() }
+
 // Prepare completes a plan whose exported fields are set. It draws a Seed if there is none.
 func (p *Plan) Prepare() *Plan {
 	p.rulings, p.sealLimit = rules.NewRulings(p.Ruled), new(SealLimit)
@@ -66,7 +69,8 @@ func (p *Plan) Prepare() *Plan {
 	}
 	p.takesNotes = !p.IgnoreIrregular && slices.ContainsFunc(p.Epochs(), func(e rules.Epoch) bool { return (&rules.Meta{Version: e.Version}).CountsKeys() })
 	if p.Seed == [2]uint64{} {
-		p.Seed = [2]uint64{rand.Uint64(), rand.Uint64() | 1}
+		mask, factor := NewSeed()
+		p.Seed = [2]uint64{mask, factor | 1}
 	}
 	return p
 }

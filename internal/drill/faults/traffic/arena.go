@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/seeded"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
@@ -90,7 +91,7 @@ func (l *Load) settle(ctx context.Context) error {
 	}
 	draft(&entry.AddNumbers{Range: l.arena})
 	for i := range members {
-		key := sig.GenerateKey()
+		key := seeded.KeyAt(l.options.Dir)
 		enrolment := draft(&entry.Enrol{
 			Fields: entry.NewFields(map[string]string{entry.FieldHandle: fmt.Sprintf("DRILL-%s-%d", l.name, i+1)}),
 			Setup: entry.Setup{

@@ -1,0 +1,3 @@
+package audit_test
+
+import _ "meridian.example/cadastre/internal/drill/seeded/hashes"

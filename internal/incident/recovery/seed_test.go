@@ -1,0 +1,3 @@
+package recovery_test
+
+import _ "meridian.example/cadastre/internal/drill/seeded/hashes"

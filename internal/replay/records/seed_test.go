@@ -1,0 +1,3 @@
+package records_test
+
+import _ "meridian.example/cadastre/internal/drill/seeded/hashes"

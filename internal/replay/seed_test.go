@@ -1,0 +1,3 @@
+package replay_test
+
+import _ "meridian.example/cadastre/internal/drill/seeded/hashes"
