@@ -95,10 +95,13 @@ func (w *windows) member(s *site.Site) {
 	}
 	l.env = append(l.env, keyfile.PassphraseVariable+"=passphrase.wide")
 	for _, args := range [][]string{
-		{"lookup", "100.64.0.1", "--trust", "trust.wide"}, {"verify", "receipt-0.wide"}, {"key", "show", "me.key.wide"}, {"key", "new", "other.key"},
+		{"lookup", "100.64.0.1", "--trust", "trust.wide"}, {"verify", "receipt-0.wide"}, {"key", "show", "me.key.wide"},
 	} {
 		s.Expect(l.run(1, args...), "UTF-16, as Windows PowerShell")
 	}
+	l.run(0, "key", "new", "other.key")
+	l.env = append(l.env, keyfile.PassphraseVariable+"=passphrase")
+	l.run(0, "key", "protect", "other.key") // which its words open
 	s.Expect(l.run(1, "witness", "--dir", "data"), "witness runs only on Linux")
 }
 
