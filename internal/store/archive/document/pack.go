@@ -102,10 +102,11 @@ func sumHolds(b []byte) bool {
 	return crc32.Checksum(b[:len(b)-4], castagnoli) == binary.BigEndian.Uint32(b[len(b)-4:])
 }
 
-func appendFrame(b []byte, d Document) []byte {
-	b = binary.BigEndian.AppendUint32(appendKey(b, d.Key), uint32(len(d.Data)))
-	return append(appendSum(b, headLen-4), d.Data...)
+func appendHead(b []byte, d Document) []byte {
+	return appendSum(binary.BigEndian.AppendUint32(appendKey(b, d.Key), uint32(len(d.Data))), headLen-4)
 }
+
+func appendFrame(b []byte, d Document) []byte { return append(appendHead(b, d), d.Data...) }
 
 // A Writer writes documents in the format of a pack.
 type Writer struct{ w *bufio.Writer }
@@ -117,8 +118,12 @@ func NewWriter(w io.Writer) Writer {
 	return Writer{b}
 }
 
-// Add writes one document as it is given.
-func (w Writer) Add(d Document) { _, _ = w.w.Write(appendFrame(w.w.AvailableBuffer(), d)) }
+// Add writes one document as it is given. It makes no copy, since a node whose collector
+// is paused or slow would keep the copies of a whole pack.
+func (w Writer) Add(d Document) {
+	_, _ = w.w.Write(appendHead(w.w.AvailableBuffer(), d))
+	_, _ = w.w.Write(d.Data)
+}
 
 // Flush ends the pack.
 func (w Writer) Flush() error { return w.w.Flush() }

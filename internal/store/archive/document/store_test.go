@@ -3,10 +3,12 @@ package document
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
@@ -132,4 +134,19 @@ func FuzzPack(f *testing.F) {
 			}
 		})
 	})
+}
+
+func TestWritingAPackCopiesNoDocument(t *testing.T) {
+	w, large := NewWriter(io.Discard), Document{Data: make([]byte, entry.MaxDocument)}
+	if allocations := testing.AllocsPerRun(10, func() { w.Add(large) }); allocations > 0 {
+		t.Errorf("each document takes %v allocations", allocations)
+	}
+}
+
+func BenchmarkWriteLargeDocuments(b *testing.B) {
+	w, large := NewWriter(io.Discard), Document{Data: make([]byte, entry.MaxDocument)}
+	b.ReportAllocs()
+	for b.Loop() {
+		w.Add(large)
+	}
 }
