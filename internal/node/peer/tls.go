@@ -81,7 +81,7 @@ func serve(ctx context.Context, l net.Listener, cert tls.Certificate, known func
 	server := &http.Server{
 		Handler:           h,
 		TLSConfig:         allowSlowSigners(pinned(cert, known)),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxOpen, SendPingTimeout: 15 * time.Second},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxOpen, SendPingTimeout: 15 * time.Second, WriteByteTimeout: replyPatience},
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}

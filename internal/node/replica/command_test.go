@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/api"
@@ -32,10 +33,17 @@ func FuzzReadParcel(f *testing.F) {
 		}
 		return b
 	}
-	batch := []server.Submission{{Change: change, Documents: [][]byte{{1}}}}
+	batch := []server.Submission{{Change: change, Documents: [][]byte{make([]byte, entry.SaltSize), {1}}}}
 	f.Add(encode(attempt{7, 8, 9}, batch, batch))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if p, err := readParcel(bytes.NewReader(body), parcelChanges); err == nil && !bytes.Equal(encode(p.attempt, p.batches...), body) {
+		p, err := readParcel(bytes.NewReader(body), parcelChanges)
+		if err != nil {
+			return
+		}
+		isCut := slices.ContainsFunc(slices.Concat(p.batches...), func(s server.Submission) bool {
+			return len(s.Documents) > 0 && len(s.Documents[len(s.Documents)-1]) < entry.SaltSize
+		})
+		if again := encode(p.attempt, p.batches...); !bytes.Equal(again, body) && (!isCut || len(again) >= len(body)) {
 			t.Fatalf("%x is not the one encoding of its batch", body)
 		}
 	})

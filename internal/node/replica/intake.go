@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/node/witness"
 )
 
@@ -21,10 +22,15 @@ type intake struct {
 	arriving *witness.Uploads
 	// undecided is the memory of those that were read, and await their decisions.
 	undecided atomic.Int64
+	// unanswered has an *atomic.Int64 for each key: the memory of its parcels that were read, until their replies are written.
+	unanswered sync.Map
 }
 
 // parcelRoom is far more than honest replicas have on the way, since nearly all parcels are within parcelBytes.
 const parcelRoom = 8 * api.MaxRequest
+
+// senderRoom is for one key's unanswered parcels. It is more than parcelRoom, so an honest sender is told that the leader is busy first.
+const senderRoom = parcelRoom + 2*api.MaxRequest
 
 // receive reads a parcel. It is charged as arriving only until then, so none is dropped while it is being decided.
 func (in *intake) receive(w http.ResponseWriter, req *http.Request, most int) (p parcel, err error) {
@@ -106,6 +112,13 @@ func (in *intake) serveParcel(w http.ResponseWriter, req *http.Request) {
 	p, err := in.receive(w, req, parcelChanges)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	stored, _ := in.unanswered.LoadOrStore(peer.CallerKey(req), new(atomic.Int64))
+	unanswered := stored.(*atomic.Int64)
+	defer unanswered.Add(-p.memory)
+	if unanswered.Add(p.memory) > senderRoom {
+		http.Error(w, "this key has too many parcels unanswered: read their replies first", http.StatusTooManyRequests)
 		return
 	}
 	admitted, answers := make(chan struct{}), make(chan answer, len(p.batches))

@@ -2,11 +2,15 @@ package replica
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/node/witness"
 )
 
@@ -17,4 +21,45 @@ func TestAParcelForWhichThereIsNoRoomIsDropped(t *testing.T) {
 	if body.Len() == 0 || !strings.Contains(reply.Body.String(), witness.ErrCrowdedOut.Error()) {
 		t.Errorf("it left %d bytes unread, and said %q", body.Len(), reply.Body)
 	}
+}
+
+// unreadAnswers blocks a writer of answers, as a full socket does.
+type unreadAnswers struct {
+	*httptest.ResponseRecorder
+	closed <-chan struct{}
+}
+
+func (w unreadAnswers) Write(b []byte) (int, error) {
+	if w.Code != http.StatusOK {
+		return len(b), nil
+	}
+	<-w.closed
+	return 0, io.ErrClosedPipe
+}
+
+func TestParcelsWhoseRepliesAreUnreadFillOnlyTheirSendersRoom(t *testing.T) {
+	wire := parcelOf(t, api.MaxBulkChanges/10, 1000)
+	p, err := readParcel(bytes.NewReader(wire), 1)
+	check(t, err)
+	fitting := senderRoom / p.memory
+	synctest.Test(t, func(t *testing.T) {
+		in := &intake{leader: new(atomic.Pointer[leader]), arriving: witness.NewUploads(parcelRoom)}
+		var open atomic.Int64
+		for range 2 { // The room comes back.
+			closed := make(chan struct{})
+			for range fitting + 5 {
+				go func() {
+					open.Add(1)
+					defer open.Add(-1)
+					in.serveParcel(unreadAnswers{httptest.NewRecorder(), closed}, httptest.NewRequestWithContext(t.Context(), http.MethodPost, parcelPath, bytes.NewReader(wire)))
+				}()
+				synctest.Wait()
+			}
+			if open.Load() != fitting {
+				t.Errorf("%d parcels are kept, and %d fit", open.Load(), fitting)
+			}
+			close(closed)
+			synctest.Wait()
+		}
+	})
 }

@@ -80,7 +80,7 @@ func appendBatch(b []byte, batch []server.Submission) []byte {
 	return b
 }
 
-// parcelDocuments bounds a parcel's documents, since an empty one is sent as one byte and parsed to 24.
+// parcelDocuments bounds a parcel's documents.
 // The API lets fewer into one batch, and a parcel of several batches has no more bytes.
 const parcelDocuments = parcelBytes
 
@@ -104,13 +104,25 @@ func readParcel(from io.Reader, most int) (p parcel, _ error) {
 			if documents += ahead.Count(1); documents > parcelDocuments {
 				return parcel{}, fmt.Errorf("a parcel takes at most %d documents", parcelDocuments)
 			}
-			batch = append(batch, server.Submission{Change: change, Documents: readList(&in)})
+			batch = append(batch, server.Submission{Change: change, Documents: readDocuments(&in)})
 		}
 		p.batches = append(p.batches, batch)
 	}
 	const perChange, perDocument = 512, 24
 	p.memory = int64(len(body) + changes*perChange + documents*perDocument)
 	return p, in.Finish()
+}
+
+// readDocuments keeps none after the first that is too short, for which the change is refused. An empty one is sent as
+// one byte, and would be parsed to 24. The parcel is not refused, since an honest replica passes on what its clients send.
+func readDocuments(in *codec.Reader) (documents [][]byte) {
+	refused := false
+	for range in.Count(1) {
+		if d := in.Bytes(); !refused {
+			documents, refused = append(documents, d), len(d) < entry.SaltSize
+		}
+	}
+	return documents
 }
 
 // asSeenArgument has a digit for each of a parcel's submissions: 1 for AsSeen, plus 2 for NoAssignments, plus 4 if it

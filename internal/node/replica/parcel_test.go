@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -12,7 +14,7 @@ import (
 )
 
 // parcelOf returns a parcel of one batch, each of whose changes has so many empty documents.
-func parcelOf(t *testing.T, changes, documents int) []byte {
+func parcelOf(t testing.TB, changes, documents int) []byte {
 	change := servertest.New(t).Change(&entry.AddNumbers{Range: servertest.Range("11.0.0.0/8")}, "registrar")
 	return appendBatch(appendRequests(attempt{}), slices.Repeat([]server.Submission{{Change: change, Documents: make([][]byte, documents)}}, changes))
 }
@@ -31,6 +33,44 @@ func TestAParcelHoldsNoMoreThanTheAPILetsThrough(t *testing.T) {
 		if _, err := readParcel(bytes.NewReader(parcelOf(t, c.changes, c.documents)), parcelChanges); (err == nil) != c.taken {
 			t.Errorf("%d changes of %d documents: got %v", c.changes, c.documents, err)
 		}
+	}
+}
+
+func TestAParsedParcelKeepsOnlyTheDocumentsThatDecideItsChange(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	evidence := make(entry.Document, entry.SaltSize)
+	change := servertest.New(t).Change(&entry.AddEvidence{Range: servertest.Range("11.0.0.0/8"), Document: evidence.Hash()}, "registrar")
+	kinds := [][]byte{{}, make([]byte, entry.SaltSize-1), evidence, evidence, make([]byte, entry.SaltSize+1)}
+	for range 200 {
+		sent := server.Submission{Change: change}
+		for range random.IntN(5) {
+			sent.Documents = append(sent.Documents, kinds[random.IntN(len(kinds))])
+		}
+		p, err := readParcel(bytes.NewReader(appendBatch(appendRequests(attempt{}), []server.Submission{sent, sent})), 1)
+		check(t, err)
+		for _, read := range p.batches[0] {
+			if got, want := prepare(read), prepare(sent); !reflect.DeepEqual(got.fault, want.fault) || !reflect.DeepEqual(got.documents, want.documents) {
+				t.Fatalf("of documents %x, the leader says %v, and not %v", sent.Documents, got.fault, want.fault)
+			}
+		}
+	}
+	p, err := readParcel(bytes.NewReader(parcelOf(t, 1, parcelDocuments)), 1)
+	check(t, err)
+	if kept := cap(p.batches[0][0].Documents); kept > 1 {
+		t.Errorf("it has room for %d empty documents", kept)
+	}
+}
+
+func BenchmarkReadParcel(b *testing.B) {
+	for name, wire := range map[string][]byte{"plain": parcelOf(b, parcelChanges, 0), "empty documents": parcelOf(b, 1, parcelDocuments)} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if _, err := readParcel(bytes.NewReader(wire), 1); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }
 
