@@ -19,7 +19,7 @@ import (
 )
 
 // openAsHuge opens copies for which a chunk of over so many bytes is huge.
-func openAsHuge(t *testing.T, bytes int, lost merkle.Holes, dirs ...string) *Copies {
+func openAsHuge(t testing.TB, bytes int, lost merkle.Holes, dirs ...string) *Copies {
 	t.Helper()
 	copies := Sources{Locations: dirs}.OpenAround(t.Context(), lost)
 	for _, src := range copies.Opened {
@@ -38,7 +38,7 @@ func junk(seed byte, count, size int) (entries [][]byte) {
 	return entries
 }
 
-func logOf(t *testing.T, entries [][]byte, lost merkle.Holes) string {
+func logOf(t testing.TB, entries [][]byte, lost merkle.Holes) string {
 	t.Helper()
 	a, err := archive.Open(t.TempDir(), archive.Options{})
 	must(t, err)
@@ -116,6 +116,35 @@ func TestOneEntryOfAHugeChunkTakesLittleMemory(t *testing.T) {
 	runtime.KeepAlive([]any{l, first, entries, reader})
 	if held > count*size/2 {
 		t.Errorf("one entry of a chunk of %d bytes takes %d", count*size, held)
+	}
+}
+
+// heldForHugeCopies is the memory that a proven log keeps of three copies of a chunk whose reads were cut short.
+func heldForHugeCopies(t testing.TB, head checkpoint.Tree, dir string) int {
+	before := liveHeap()
+	l := openAsHuge(t, cappedBytes/3, nil, dir, dir, dir).Prove(head, nil)
+	if l == nil {
+		t.Fatal("the log is not proven")
+	}
+	defer runtime.KeepAlive(l)
+	return liveHeap() - before
+}
+
+// It is not parallel, since it measures the heap.
+func TestReadsThatWereCutShortAreNotKept(t *testing.T) {
+	testenv.Slow(t)
+	entries := junk(0, 1000, 64_000)
+	if held := heldForHugeCopies(t, headOf(entries), logOf(t, entries, nil)); held > cappedBytes/16 {
+		t.Errorf("it keeps %d MiB", held>>20)
+	}
+	runtime.KeepAlive(entries)
+}
+
+func BenchmarkProveAChunkOfLargeJunk(b *testing.B) {
+	entries := junk(0, 4000, 64_000)
+	head, dir := headOf(entries), logOf(b, entries, nil)
+	for b.Loop() {
+		b.ReportMetric(float64(heldForHugeCopies(b, head, dir)>>20), "MiB-kept")
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/base/fetch"
+	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive"
@@ -28,6 +29,12 @@ const (
 	// cappedBytes is how much of a chunk a capped read takes.
 	cappedBytes = segment.MaxHeld
 )
+
+// mostBytesWithin is cappedBytes for a process that is allowed so much memory. Several sources
+// are read at once, so with little of it a read takes no more than an import's chunk needs.
+func mostBytesWithin(allowed uint64) int {
+	return int(min(max(allowed/16, cappedBytes/2), cappedBytes))
+}
 
 // A Source presents an archive to package stitch, as a stitch.Capped.
 type Source struct {
@@ -60,7 +67,7 @@ type sourceView struct {
 
 // NewSource returns a source that works until ctx ends.
 func NewSource(ctx context.Context, c *archive.Copy) *Source {
-	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name), mostBytes: cappedBytes, tailDamage: sync.OnceValue(c.TailDamage)}
+	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name), mostBytes: mostBytesWithin(memory.Allowed()), tailDamage: sync.OnceValue(c.TailDamage)}
 	s.sourceView = s.view(true, tiles.RequestTimeout)
 	s.reads.note(request{what: "tail"}, false, c.UnreadTail)
 	return s

@@ -23,11 +23,23 @@ func readCopy(src Source, chunk uint64, givenUp merkle.Holes) *chunkCopy {
 	if size <= first {
 		return newCopy(chunk, nil, givenUp)
 	}
-	entries, leaves, _ := readOrHash(src, first, int(min(size-first, ChunkSize)))
+	entries, leaves, unread := readOrHash(src, first, int(min(size-first, ChunkSize)))
 	if leaves != nil {
 		return hugeCopy(src, chunk, leaves, givenUp)
 	}
-	return newCopy(chunk, entries, givenUp)
+	c := newCopy(chunk, entries, givenUp)
+	// A read that was cut short is made again patiently before any entry is taken, so a cache needs only its hashes.
+	if unread && gaveUp(src) && bytesOf(entries) > mostKept {
+		c.entries, c.source = nil, src
+	}
+	return c
+}
+
+func bytesOf(entries [][]byte) (size int) {
+	for _, e := range entries {
+		size += len(e)
+	}
+	return size
 }
 
 func newCopy(chunk uint64, entries [][]byte, givenUp merkle.Holes) *chunkCopy {

@@ -3,6 +3,8 @@ package stitch
 import (
 	"slices"
 	"sync"
+
+	"meridian.example/cadastre/internal/base/memory"
 )
 
 // A Capped source gives up on a read that takes far more time or memory than a
@@ -17,8 +19,8 @@ type Capped interface {
 	Patient() Source
 }
 
-// patientReads bounds the chunks being read patiently.
-const patientReads = 4
+// patientReads bounds the chunks being read patiently. Each may hold a block of 128 MiB, both as stored and as decoded.
+func patientReads() int { return int(min(max(memory.Allowed()>>30, 1), 4)) }
 
 // patience is a Pool's second try.
 type patience struct {
@@ -47,7 +49,7 @@ func (p *Pool) patient() *Pool {
 		}
 		p.patience.pool = p.over(sources...)
 		p.patience.pool.guide.landmarks = p.guide.landmarks
-		p.patience.turns = make(chan struct{}, patientReads)
+		p.patience.turns = make(chan struct{}, patientReads())
 	})
 	return p.patience.pool
 }

@@ -85,7 +85,7 @@ func (r *Reader) shown(c Chunk) Chunk {
 	return c
 }
 
-// mostKept is the size, in bytes, of the largest last chunk that a tree keeps.
+// mostKept is the size, in bytes, of the largest last chunk that a tree keeps, and of the largest read that is kept though it was cut short.
 const mostKept = 32 << 20
 
 // lastChunk reads the partial chunk at the end. A recovery asks for it several times, and
@@ -104,11 +104,8 @@ func (r *Reader) lastChunk(s Span, want Hash) Chunk {
 	if kept := r.tree.last.Load(); kept != nil {
 		return kept.with(slices.Clone(kept.Entries))
 	}
-	c, size := r.shown(r.proven(s, want)), 0
-	for _, e := range c.Entries {
-		size += len(e)
-	}
-	if c.Source >= 0 && c.Unheld == nil && size <= mostKept {
+	c := r.shown(r.proven(s, want))
+	if c.Source >= 0 && c.Unheld == nil && bytesOf(c.Entries) <= mostKept {
 		r.tree.last.Store(new(c.with(copyEntries(c.Entries))))
 	}
 	return c
@@ -169,13 +166,25 @@ func (r *Reader) proven(s Span, want Hash) Chunk {
 			}
 		}
 	}
-	readAgain := r.patiently(func(patient *Reader) { c = patient.proven(s, want) })
-	if readAgain {
-		return c
+	if pieced, ok := r.piecedUnlessCut(c, want); ok {
+		return pieced
 	}
-	set, release := r.tree.pool.holdCopySet(s.First / ChunkSize)
+	r.patiently(func(patient *Reader) { c = patient.proven(s, want) })
+	return c
+}
+
+// piecedUnlessCut is pieced, unless patience may give more. Reading every copy can be what shows that.
+func (r *Reader) piecedUnlessCut(c Chunk, want Hash) (Chunk, bool) {
+	pool := r.tree.pool
+	if pool.patient() != nil {
+		return c, false
+	}
+	set, release := pool.holdCopySet(c.First / ChunkSize)
 	defer release()
-	return r.tree.pool.keepHuge(r.pieced(c, set, want), want)
+	if pool.patient() != nil {
+		return c, false
+	}
+	return pool.keepHuge(r.pieced(c, set, want), want), true
 }
 
 func (c *Chunk) alsoFailed(sources []int) Chunk {
