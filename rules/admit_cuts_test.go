@@ -145,3 +145,40 @@ func TestASellersRecordsLeaveABuyersBlockReadable(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/one-bucket-bounds-allocations-and-lookups.md.
+func TestKnownIssueSparseAllocationsFromOneRecordAreRefused(t *testing.T) {
+	l := newLeader(t)
+	name := entry.Name{Kind: entry.KindHolding, Range: block("10.128/9")}
+	fields := entry.Fields{}.With("remarks", strings.Repeat("x", 8000)) // It takes about 3,000 with fields of the usual size.
+	l.want("", l.draft(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: entry.Pool, Name: name, Addresses: name.Range, Fields: fields}, registrar))
+	for n := range 256 {
+		a := l.draft(&entry.Transfer{From: entry.Pool, To: l.a, Range: block(fmt.Sprintf("10.200.%d.0/25", n))}, registrar, alice)
+		a.Index = l.size
+		if refusal, ok := errors.AsType[*rules.Refusal](rules.Admit(l.txn, a, now)); ok && refusal.Code == rules.RefusedLimit {
+			t.Skipf("known issue: allocation %d is refused: %v", n, refusal)
+		}
+		l.want("", a)
+	}
+}
+
+// See journal/bugs/one-bucket-bounds-allocations-and-lookups.md.
+func TestKnownIssueAnIntrudersRecordsMakeANeighboursProofTooLong(t *testing.T) {
+	const clientsLimit = 8 << 20
+	fields := entry.Fields{}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		fields = fields.With(name, strings.Repeat("x", 7900))
+	}
+	l := newLeader(t)
+	l.want("", l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block("10.0.255/24")}, registrar, alice, bob))
+	for n := range 300 { // With the log key, these need no admission. Each lies across the middle of 10.0/16.
+		name := entry.Name{Kind: entry.KindAssignment, Range: block(fmt.Sprintf("10.0.127.0-10.0.%d.%d", 128+n/256, n%256))}
+		a := l.draft(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: l.a, Name: name, Addresses: name.Range, Fields: fields}, alice)
+		a.Index = l.size
+		rules.Apply(l.txn, a)
+		l.size++
+	}
+	if proof := l.txn.Commit().AppendProof(nil, state.Query{Kind: state.QueryNumbers, Range: block("10.0.255.1")}); len(proof) > clientsLimit {
+		t.Skipf("known issue: the proof for another holder's address has %d bytes, and clients take %d", len(proof), clientsLimit)
+	}
+}

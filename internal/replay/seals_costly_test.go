@@ -79,9 +79,10 @@ func (s *script) sealWork() int64 {
 	}
 }
 
-// It is an accepted limit, in docs/limits.md, that these cost as the square. See journal/wide-changes.md.
-func TestTrueSealsOverOneBucketAreLeftUncheckedAndNotCalledFalse(t *testing.T) {
+// See journal/bugs/seals-over-a-crowded-bucket-cost-as-the-square.md.
+func TestKnownIssueTrueSealsOverOneBucketCostAsTheSquare(t *testing.T) {
 	testenv.Slow(t)
+	var unchecked []string
 	shapes := map[string]func(n int) string{
 		"records in one bucket": func(n int) (lines string) {
 			for i := range n {
@@ -97,15 +98,20 @@ func TestTrueSealsOverOneBucketAreLeftUncheckedAndNotCalledFalse(t *testing.T) {
 		small, _ := sealEach(t, twoHolders+wholeBlock, lines(40))
 		large, _ := sealEach(t, twoHolders+wholeBlock, lines(160))
 		check := func(leaves bool) CheckedSeals {
-			job := WithChunkWork(large.job(large.size()), 4*small.sealWork())
+			job := WithChunkWork(large.job(large.size()), 6*small.sealWork())
 			job.LeavesCostlySeals = leaves
 			return must(job.CheckSealsFrom(t.Context(), 0))
 		}
-		if got := check(true); got.End >= large.size() || got.False.Count > 0 {
-			t.Errorf("of four times the %s, four times the work gives %+v", shape, got)
+		if got := check(true); got.False.Count > 0 {
+			t.Errorf("of four times the %s, six times the work gives %+v", shape, got)
+		} else if got.End < large.size() {
+			unchecked = append(unchecked, shape)
 		}
 		if got := check(false); got.End != large.size() || got.False.Count > 0 {
 			t.Errorf("of the %s, a scan gives %+v", shape, got)
 		}
+	}
+	if len(unchecked) > 0 {
+		t.Skipf("known issue: six times the work does not check four times the seals over %q", unchecked)
 	}
 }

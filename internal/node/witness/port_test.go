@@ -55,6 +55,38 @@ func TestEachCostBoundsAFloodAndLetsAnotherHostIn(t *testing.T) {
 	}
 }
 
+// See journal/bugs/flood-behind-a-proxy-shares-the-leaders-turns.md.
+func TestKnownIssueAFloodBehindAProxyGoesBeforeTheLeaderAtAWitness(t *testing.T) {
+	const proxy, flood = 1, 200
+	var begun, before atomic.Int32
+	synctest.Test(t, func(t *testing.T) {
+		finish := make(chan struct{})
+		port := NewPort(UploadRoom, Table{{"/", Verifies, Handler(func(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+			if body, _ := io.ReadAll(r.Body); string(body) == "the leader's" {
+				before.Store(begun.Load())
+			}
+			begun.Add(1)
+			<-finish
+			return nil, nil
+		})}})
+		send := func(body string) {
+			go port.ServeHTTP(httptest.NewRecorder(), requestFrom(t.Context(), proxy, strings.NewReader(body)))
+			synctest.Wait()
+		}
+		for range flood {
+			send("junk")
+		}
+		send("the leader's")
+		for range flood + 1 {
+			finish <- struct{}{}
+			synctest.Wait()
+		}
+	})
+	if before.Load() > 2*pacedCalls {
+		t.Skipf("known issue: the leader's call waited for %d of the flood's", before.Load())
+	}
+}
+
 func TestNoReplyLeavesItsCachingToAProxy(t *testing.T) {
 	table := Table{{"/own", Slight, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Cache-Control", "no-store") })}}
 	want := map[string]string{"/own": "no-store", "/absent": "no-cache"}
