@@ -71,9 +71,13 @@ func showing(r *servertest.Registry, alter func([]byte) []byte) http.Handler {
 			reply.Body = io.NopCloser(bytes.NewReader(alter(body)))
 			return err
 		},
-		ErrorHandler: func(http.ResponseWriter, *http.Request, error) {}, // the browser has hung up
+		ErrorHandler: hangUp,
 	}
 }
+
+// hangUp has a stand-in fail as a node that is down does. Its node stops as the test ends, while tabs still ask
+// for news, and the browser would blame the page for any reply that lacks a node's CORS header.
+func hangUp(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 
 const (
 	alices  = "#/lookup?q=10.1.0.1"

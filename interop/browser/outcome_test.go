@@ -194,7 +194,7 @@ func (l *liar) writable(t *testing.T) http.Handler {
 	replica, err := url.Parse(servertest.Serve(t, l.honest, server.Config{Index: l.honest.Index()}))
 	must(t, err)
 	honest := httputil.NewSingleHostReverseProxy(replica)
-	honest.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {} // the browser has hung up
+	honest.ErrorHandler = hangUp
 	l.serve(honest)
 	return honest
 }
