@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,12 +31,22 @@ func inBubble(t *testing.T, test func(*testing.T, *bubble, *client.Change)) {
 	testenv.Bubble(t, func(t *testing.T, web *http.Client) { test(t, &bubble{r, url, web}, change) })
 }
 
-// proxy is like the function, but is reached through pipes, since a wait at a socket would stop the clock.
+// proxy is like the function, but runs in the bubble.
 func (b *bubble) proxy(t *testing.T, edit script) string {
+	return servePipes(t, editing(b.web, b.url, edit))
+}
+
+// servePipes returns a URL that clients reach through pipes, since a wait at a socket would stop a bubble's clock.
+// With no handler, it refuses connections.
+func servePipes(t *testing.T, h http.Handler) string {
 	address := fmt.Sprintf("pipe-%d.invalid:80", pipesMade.Add(1))
 	l := &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}
 	pipes.Store(address, l)
-	server := &http.Server{Handler: editing(b.web, b.url, edit)}
+	if h == nil {
+		close(l.closed)
+		return "http://" + address
+	}
+	server := &http.Server{Handler: h}
 	go server.Serve(l) //nolint:errcheck // it ends with the test
 	t.Cleanup(func() { _ = server.Close() })
 	return "http://" + address
@@ -66,7 +77,7 @@ func (l *pipeListener) dial() (net.Conn, error) {
 	case l.accepted <- far:
 		return near, nil
 	case <-l.closed:
-		return nil, net.ErrClosed
+		return nil, syscall.ECONNREFUSED
 	}
 }
 

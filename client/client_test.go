@@ -2,11 +2,14 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,9 +21,9 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -41,33 +44,38 @@ func open(t testing.TB, chain *trust.Chain, dir string, replicas ...string) *cli
 	return c
 }
 
-// failure returns the error of a call that must fail, from a client that gives up quickly. If the call
-// ran out of time before it had judged a reply, the machine was slow, and a new client gets more.
-func failure(t testing.TB, chain *trust.Chain, dir, replica string, call func(*client.Client) error) error {
-	for timeout := 500 * time.Millisecond; ; timeout *= 2 {
-		c := must(client.New(chain, client.Options{Dir: dir, Replicas: []string{replica}, Timeout: timeout}))
-		began := time.Now()
-		err := call(c)
-		_, unanswered := errors.AsType[*client.UnavailableError](err)
-		cutShort := unanswered && time.Since(began) >= timeout || transport.IsTimeout(err)
-		if c.Close(); !cutShort || timeout > 30*time.Second {
-			return err
+// unreachable is a replica, for failure, that refuses every connection.
+const unreachable = ""
+
+// failure returns the error of a call that must fail, from a client that gives up quickly. Its clock is
+// simulated, so it judges the replica's replies before its time runs out, however slow the machine is.
+func failure(t *testing.T, chain *trust.Chain, dir, replica string, call func(context.Context, *client.Client) error) (err error) {
+	testenv.Bubble(t, func(t *testing.T, web *http.Client) {
+		var front http.Handler
+		if replica != unreachable {
+			relay := httputil.NewSingleHostReverseProxy(must(url.Parse(replica)))
+			relay.Transport = web.Transport
+			relay.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+			front = relay
 		}
-		t.Logf("after %v: %v", timeout, err)
-	}
+		c := must(client.New(chain, client.Options{Dir: dir, Replicas: []string{servePipes(t, front)}, Timeout: 500 * time.Millisecond}))
+		defer c.Close()
+		err = call(t.Context(), c)
+	})
+	return err
 }
 
-func failedFind(t testing.TB, chain *trust.Chain, dir, replica, query string) error {
-	return failure(t, chain, dir, replica, func(c *client.Client) error {
-		_, err := c.Find(t.Context(), query)
+func failedFind(t *testing.T, chain *trust.Chain, dir, replica, query string) error {
+	return failure(t, chain, dir, replica, func(ctx context.Context, c *client.Client) error {
+		_, err := c.Find(ctx, query)
 		return err
 	})
 }
 
-// failedSubmit sends copies of the change, so that no try leaves the next in doubt.
-func failedSubmit(t testing.TB, chain *trust.Chain, replica string, change *client.Change) error {
-	return failure(t, chain, t.TempDir(), replica, func(c *client.Client) error {
-		_, err := c.Submit(t.Context(), must(client.ParseChange(change.Marshal())))
+// failedSubmit sends a copy of the change, so that the change itself is left in no doubt.
+func failedSubmit(t *testing.T, chain *trust.Chain, replica string, change *client.Change) error {
+	return failure(t, chain, t.TempDir(), replica, func(ctx context.Context, c *client.Client) error {
+		_, err := c.Submit(ctx, must(client.ParseChange(change.Marshal())))
 		return err
 	})
 }

@@ -99,13 +99,12 @@ func TestRefusalIsNeverReportedAfterAnAttemptThatMayHaveLanded(t *testing.T) {
 
 func TestUnreachableRegistryIsARefusalUnlessTheFileWasSentBefore(t *testing.T) {
 	r, change := aliceWrites(t)
-	url := testenv.RefusingURL(t)
-	err := failedSubmit(t, r.Trust, url, change)
+	err := failedSubmit(t, r.Trust, unreachable, change)
 	if refusal, ok := errors.AsType[*client.RefusedError](err); !ok || !refusal.Temporary {
 		t.Errorf("got %v", err)
 	}
 	change.InDoubt = true
-	if err := failedSubmit(t, r.Trust, url, change); client.OutcomeOf(err) != api.Unknown {
+	if err := failedSubmit(t, r.Trust, unreachable, change); client.OutcomeOf(err) != api.Unknown {
 		t.Errorf("got %v", err)
 	}
 }

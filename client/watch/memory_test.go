@@ -60,7 +60,7 @@ func TestAStoppedProcessWithTheMemorysLockHoldsNoEventBack(t *testing.T) {
 	t.Parallel()
 	r, alice, thief, now := aliceAndThief(t)
 	trailing := client.Options{Dir: t.TempDir(), Replicas: []string{r.Clone().URL()}, Timeout: 3 * time.Second}
-	c, err := client.New(r.Trust, trailing)
+	c, err := client.New(r.Trust, client.Options{Dir: trailing.Dir, Replicas: trailing.Replicas}) // only calls that must fail need the short timeout
 	logtest.Must(t, err)
 	defer c.Close()
 	_, err = c.Refresh(t.Context())
@@ -91,8 +91,7 @@ func TestAStoppedProcessWithTheMemorysLockHoldsNoEventBack(t *testing.T) {
 		t.Errorf("a later client gives %v, %v", a, err)
 	}
 	r.Pad(1)
-	trailing.Replicas = []string{r.URL()}
-	current, err := client.New(r.Trust, trailing)
+	current, err := client.New(r.Trust, client.Options{Dir: trailing.Dir, Replicas: []string{r.URL()}})
 	logtest.Must(t, err)
 	defer current.Close()
 	_, err = current.Refresh(t.Context())
