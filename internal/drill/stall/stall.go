@@ -42,6 +42,7 @@ func Start(dir string) (*Meter, error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting the stall meter: %w", err)
 	}
+	_ = os.Remove(file.Name()) // at once, so that a killed program leaves nothing
 	m := start(func() { time.Sleep(tick) }, func() error {
 		if _, err := file.WriteAt([]byte{0}, 0); err != nil {
 			return err
@@ -51,7 +52,7 @@ func Start(dir string) (*Meter, error) {
 	stop := m.stop
 	m.stop = func() {
 		stop()
-		_, _ = file.Close(), os.Remove(file.Name()) // it holds nothing
+		_ = file.Close() // it holds nothing
 	}
 	return m, nil
 }

@@ -10,10 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -66,17 +64,18 @@ func (l *life) write(count int) {
 
 // backUp copies the replica, once it has stored the checkpoint of the latest write.
 func (l *life) backUp() copied {
-	for sleep.For(l.Context(), 50*time.Millisecond) {
+	l.Await("a backup has the latest write", func() bool {
 		held, err := site.Must(archive.OpenCopy(l.Context(), l.Replicas[0].Dir, nil)).Prove(l.Founding)
 		if err != nil || held.Checkpoint.Tree.Size <= l.last {
-			continue
+			return false
 		}
 		// A replica that began from a seed may not have all of the log yet.
-		if dir, status := l.makeAndCheck(l.Replicas[0].Dir, l.registrar); status == 0 {
+		dir, status := l.makeAndCheck(l.Replicas[0].Dir, l.registrar)
+		if status == 0 {
 			l.backups = append(l.backups, copied{dir, slices.Clone(l.held)})
-			break
 		}
-	}
+		return status == 0
+	})
 	return l.backups[len(l.backups)-1]
 }
 

@@ -3,29 +3,14 @@ package incidents
 import (
 	"bytes"
 	"errors"
-	"net"
 	"os"
 	"testing"
-	"time"
 
-	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/sig"
 )
-
-func awaitListening(s *site.Site, replica *cluster.Node) {
-	for {
-		if conn, err := net.Dial("tcp", replica.Peer); err == nil {
-			s.Check(conn.Close())
-			return
-		}
-		if !s.Running(replica) || !sleep.For(s.Context(), 20*time.Millisecond) {
-			s.Fatal("the replica does not wait:", replica.LogTail())
-		}
-	}
-}
 
 func TestAReplicaThatMissedItsSeedGetsItFromASecondRunAndKeepsIt(t *testing.T) {
 	s := breakIn(t)
@@ -41,7 +26,7 @@ func TestAReplicaThatMissedItsSeedGetsItFromASecondRunAndKeepsIt(t *testing.T) {
 	}
 
 	s.Check(s.Start(s.Context(), s.Replicas...))
-	awaitListening(s.Site, replica)
+	s.AwaitListening(replica, replica.Peer)
 	if missed(0) {
 		t.Fatal("the second run did not deliver the seed")
 	}
@@ -67,7 +52,7 @@ func TestAReplicaWhoseSeedWentWithItsDiskCatchesUpFromItsPeers(t *testing.T) {
 	s.Check(s.ReplaceWithWaitingReplicas(s.Context(), "", s.NewLogKey))
 	var flags []string
 	for _, replica := range s.Replicas {
-		awaitListening(s, replica)
+		s.AwaitListening(replica, replica.Peer)
 		flags = append(flags, "--deliver", must(sig.ReadKeyFile(replica.Key)).Public().String()+"@"+replica.Peer)
 	}
 	s.Recover(0, flags...)

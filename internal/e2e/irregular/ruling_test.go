@@ -96,7 +96,9 @@ func TestAHandleStandsInNeitherForAKeysDigitsNorForAResource(t *testing.T) {
 		s.forge(site.Enrolment(handle, decoy, entry.Hash{}, false), decoy, s.Registrar())
 	}
 	s.says(findings.FoundStatus, "Replayed:", s.auditArgs()...)
-	if got := s.rule(filepath.Join(t.TempDir(), "ruling.json"), "stolen", "key:"+digits).Stolen[0].Key; got != s.acmeKey.Public() {
+	file := filepath.Join(t.TempDir(), "ruling.json")
+	s.says(1, "is a holder's handle", s.explainArgs("key:"+digits, "--rule", "stolen", "--ruling", file)...)
+	if got := s.rule(file, "stolen", "key:"+s.acmeKey.Public().String()[:9]).Stolen[0].Key; got != s.acmeKey.Public() {
 		t.Errorf("the ruling names %s, and not the key that begins with %s", got, digits)
 	}
 	if text := s.says(0, "signed by", s.explainArgs("key:holder:"+digits)...); strings.Contains(text, s.acmeKey.Public().String()) {

@@ -45,6 +45,7 @@ func TestTheMonitorRaisesAnAlarmWhenEveryMirrorLosesOldEntries(t *testing.T) {
 	s.Check(s.Start(s.Context(), s.Mirrors...)) // Each then checks its archive.
 
 	m.await("every source has lost")
+	s.Await("the monitor exits", func() bool { return len(m.status) > 0 })
 	if status := <-m.status; status != findings.FoundStatus || !strings.Contains(m.said(), "ALARM") {
 		t.Errorf("status %d:\n%s", status, m.said())
 	}

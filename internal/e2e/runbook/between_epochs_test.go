@@ -2,7 +2,6 @@ package runbook
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -134,10 +133,13 @@ func (r *rehearsal) awaitErasure(doc document.Key) {
 func TestAnExportNeverGoesBehindAnEarlierOne(t *testing.T) {
 	r := small(t)
 	export := []string{"export", "--trust", r.Trust, "--format", "jsonl", "--out", r.path("export")}
-	for n, status := 0, 1; status != 0; n++ { // until the mirror has a checkpoint with its cosignatures
-		r.Enrol(r.Client(), fmt.Sprint("EARLIER-", n))
-		_, status = r.Text(append(export, "--source", r.Mirrors[2].URL)...)
-	}
+	enrolled := 0
+	r.Await("the mirror has a checkpoint with its cosignatures", func() bool {
+		enrolled++
+		r.Enrol(r.Client(), fmt.Sprint("EARLIER-", enrolled))
+		_, status := r.Text(append(export, "--source", r.Mirrors[2].URL)...)
+		return status == 0
+	})
 	r.Check(r.Stop(r.Mirrors[2]))
 	r.Enrol(r.Client(), "MEMBER")
 	r.says(0, "at checkpoint 1:", export...)
@@ -145,11 +147,6 @@ func TestAnExportNeverGoesBehindAnEarlierOne(t *testing.T) {
 	r.StopReplicas()
 	r.Check(r.Stop(slices.Concat(r.Mirrors[:2], r.Witnesses)...))
 	r.Check(r.Start(t.Context(), r.Mirrors[2]))
-	for listens := false; !listens; time.Sleep(20 * time.Millisecond) { // It is never ready, with no witness to ask.
-		conn, err := net.Dial("tcp", strings.TrimPrefix(r.Mirrors[2].URL, "http://"))
-		if listens = err == nil; listens {
-			conn.Close()
-		}
-	}
+	r.AwaitListening(r.Mirrors[2], strings.TrimPrefix(r.Mirrors[2].URL, "http://")) // It is never ready, with no witness to ask.
 	r.says(1, "this client has seen checkpoint", export...)
 }

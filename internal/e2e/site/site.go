@@ -5,11 +5,13 @@ package site
 import (
 	"net"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/cluster/clustertest"
+	"meridian.example/cadastre/internal/drill/stall"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -18,7 +20,13 @@ import (
 var Program string
 
 // Main is the TestMain of a package that uses sites. It builds the program once.
-func Main(m *testing.M) { clustertest.Main(m, &Program) }
+func Main(m *testing.M) {
+	stalls = Must(stall.Start(os.TempDir()))
+	clustertest.Main(m, &Program)
+}
+
+// stalls helps to explain a test that failed since a command ran out of time.
+var stalls *stall.Meter
 
 // A Site is a running registry, and the test that it belongs to. Its methods
 // fail the test when a step goes wrong.
@@ -53,6 +61,30 @@ func (s *Site) Check(err error) {
 	}
 }
 
+// Await returns once ok holds. It fails the test after so long that no busy machine is the cause.
+func (s *Site) Await(what string, ok func() bool) {
+	s.Helper()
+	for deadline := time.Now().Add(3 * time.Minute); !ok(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.Fatal("timed out waiting until", what)
+		}
+	}
+}
+
+// AwaitListening returns once a node takes connections at one of its addresses, whether or not it is ready.
+func (s *Site) AwaitListening(n *cluster.Node, address string) {
+	s.Helper()
+	s.Await(n.Name+" listens", func() bool {
+		conn, err := net.Dial("tcp", address)
+		if err == nil {
+			s.Check(conn.Close())
+		} else if !s.Running(n) {
+			s.Fatal(n.Name, "has exited:", n.LogTail())
+		}
+		return err == nil
+	})
+}
+
 // Found starts a registry of one replica, 40 witnesses with a quorum of 25, and 3 mirrors.
 func Found(t *testing.T) *Site {
 	return FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 40, Quorum: 25})
@@ -71,6 +103,12 @@ func FoundOldKind(t *testing.T) *Site {
 // FoundWith starts a registry of any shape, in a directory of the test's. An outdated one must have one replica.
 func FoundWith(t *testing.T, o cluster.Options) *Site {
 	t.Helper()
+	began := time.Now()
+	t.Cleanup(func() {
+		if t.Failed() && stalls != nil {
+			t.Log(stalls.Reading(began, time.Now()))
+		}
+	})
 	o.Dir, o.Binary = t.TempDir(), Program
 	var earlier *earlierLeader
 	if o.OldKind || o.Mirrors == cluster.NoMirrors || o.Rules != 0 && o.Rules < trust.OldestWritableRules {

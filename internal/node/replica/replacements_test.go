@@ -108,7 +108,15 @@ func TestReplacedKeyStaysOutAfterARecovery(t *testing.T) {
 				t.Errorf("%s, the key that took the place is let in, though the intruder may have made the replacement", when)
 			}
 		}
-		if <-old.done; !errors.Is(old.err, peer.ErrReplaced) {
+		g.eventually(when+", the replaced replica ends", func() bool {
+			select {
+			case <-old.done:
+				return true
+			default:
+				return false
+			}
+		})
+		if !errors.Is(old.err, peer.ErrReplaced) {
 			t.Errorf("%s, the replaced replica ended with %v", when, old.err)
 		}
 		g.eventually("the witnesses' new list has the replacement", func() bool {
