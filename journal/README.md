@@ -251,3 +251,5 @@ Commits are named by their hashes. Those between 0.17.0 and 0.18.0 were lost, an
 - [The page signs only against what it showed](page-signs-against-what-it-showed.md)
 - [Dating an entry beside a quiet spell](quiet-spells.md)
 - [What a founding and a run were given](what-a-run-was-given.md)
+- [A second reading of the tests that expected a bug](second-reading-of-known-issues.md)
+- [Tests that fail by chance](tests-that-fail-by-chance.md)

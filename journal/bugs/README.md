@@ -307,6 +307,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [disk-pipe-in-a-source-hangs](disk-pipe-in-a-source-hangs.md) | A named pipe in a copy hung `backup --from` and a node's `--seed` |
 | [disk-rebuilt-tree-forgets-holes](disk-rebuilt-tree-forgets-holes.md) | A rebuilt tree file had no holes, so the node stayed incomplete for good |
 | [disk-replica-buffers-a-whole-pack](disk-replica-buffers-a-whole-pack.md) | A replica held a whole pack of documents in memory for each request |
+| [disk-replica-buffers-a-whole-pack-again](disk-replica-buffers-a-whole-pack-again.md) | A replica that had just started kept a copy of each document that it sent |
 | [disk-replicas-ignore-a-moved-mirror](disk-replicas-ignore-a-moved-mirror.md) | Replicas ignored the trust file's address of a cosigner whose URL an upkeep had once changed |
 | [disk-restore-ignores-the-dropped-mirrors](disk-restore-ignores-the-dropped-mirrors.md) | Replicas that were restored during an upkeep never asked its old mirrors |
 | [disk-seeded-mirror-revives-erased-data](disk-seeded-mirror-revives-erased-data.md) | Personal data that every mirror had erased came back with a mirror's seed |
@@ -458,6 +459,8 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
 | [first-watch-believes-a-history](first-watch-believes-a-history.md) | A first watch counted a key whose removal a replica hides |
 | [first-watch-hides-a-stolen-keys-sale](first-watch-hides-a-stolen-keys-sale.md) | A first `watch` printed no earlier sale that a stolen key had signed |
+| [flood-behind-a-proxy-shares-the-leaders-turns](flood-behind-a-proxy-shares-the-leaders-turns.md) | Behind a proxy, a flood goes before the leader at a witness |
+| [flood-of-irregular-changes-hides-a-lead](flood-of-irregular-changes-hides-a-lead.md) | A flood of irregular changes hid the thief from the leads |
 | [flood-of-uncounted-cuts-kills-a-scan](flood-of-uncounted-cuts-kills-a-scan.md) | A flood of small voided cuts could make a scan run out of memory |
 | [flood-time-grows-faster-than-its-size](flood-time-grows-faster-than-its-size.md) | A flood of forgeries took time that grew faster than its size |
 | [flooded-leader-loses-the-lead](flooded-leader-loses-the-lead.md) | A flooded leader lost or gave up the lead, and changes ended as unknown |
@@ -488,6 +491,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [gavel-upgrade-drops-the-progress-from-before-a-loss](gavel-upgrade-drops-the-progress-from-before-a-loss.md) | An upgrade dropped the progress from before a loss |
 | [gifted-victim-that-sells-is-not-listed](gifted-victim-that-sells-is-not-listed.md) | A victim that got a forged gift, and then sold its numbers, was not listed |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
+| [grant-falls-with-a-lifted-range](grant-falls-with-a-lifted-range.md) | A grant falls with a thief's lifting of a range (open) |
 | [group-goes-on-past-a-malformed-change](group-goes-on-past-a-malformed-change.md) | A group went on past a malformed change |
 | [group-member-keeps-a-pause-from-being-confirmed](group-member-keeps-a-pause-from-being-confirmed.md) | Any member could keep a pause or hold from being confirmed |
 | [group-moved-key-names-the-wrong-holder](group-moved-key-names-the-wrong-holder.md) | An organisation's key that had moved named its former holder |
@@ -653,6 +657,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
 | [listed-attend-never-returns-to-a-passed-over-draft](listed-attend-never-returns-to-a-passed-over-draft.md) | `attend` waited for ever on a dead commander's draft |
 | [listed-bare-phone-number-is-published](listed-bare-phone-number-is-published.md) | A phone number in three groups was published with no consent |
+| [listed-big-junk-stops-a-limited-audit](listed-big-junk-stops-a-limited-audit.md) | Large junk entries stopped an audit under a memory limit |
 | [listed-cut-leaves-early-receipts-undecided](listed-cut-leaves-early-receipts-undecided.md) | After a cut, `verify --certificate` could not say that an early receipt stands |
 | [listed-dropped-base-lives-on-in-the-next](listed-dropped-base-lives-on-in-the-next.md) | `--drop-base` left the later bases that honest trustees had derived from the false one |
 | [listed-erasures-draft-blames-honest-mirrors](listed-erasures-draft-blames-honest-mirrors.md) | `erasures draft` blamed honest mirrors, and missed a new erasure |
@@ -664,7 +669,9 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [listed-monitor-is-silent-when-every-mirror-loses-entries](listed-monitor-is-silent-when-every-mirror-loses-entries.md) | The monitor stayed silent while every mirror said that it had lost entries |
 | [listed-old-file-beside-a-new-one-restores-a-route](listed-old-file-beside-a-new-one-restores-a-route.md) | A new file hid a stale one of its class |
 | [listed-older-file-undoes-a-return-to-the-pool](listed-older-file-undoes-a-return-to-the-pool.md) | An older delegated file gave a returned block back |
+| [listed-parcels-swell-a-replicas-memory](listed-parcels-swell-a-replicas-memory.md) | Small parcels from a replica's key took another replica past twice its memory limit |
 | [listed-passed-on-erasure-is-served-from-a-backup](listed-passed-on-erasure-is-served-from-a-backup.md) | After a cut, replicas served data whose erasure the trustees had passed on |
+| [listed-past-alarms-miss-a-second-false-state](listed-past-alarms-miss-a-second-false-state.md) | `--past-alarms` misses a second false state if its round has a change (open) |
 | [listed-reconcile-withdraws-the-first-sources-routes](listed-reconcile-withdraws-the-first-sources-routes.md) | One network of a second source made `reconcile` withdraw the first source's routes |
 | [listed-recovery-drops-an-edit-inside-a-keys-range](listed-recovery-drops-an-edit-inside-a-keys-range.md) | A recovery took a key's edit role, and its saved edits |
 | [listed-recovery-undoes-an-erasure-that-it-saw](listed-recovery-undoes-an-erasure-that-it-saw.md) | A cut undid an erasure that the recovery's own directory had seen |
@@ -689,6 +696,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [lookout-first-watch-misses-a-second-theft](lookout-first-watch-misses-a-second-theft.md) | A first watch missed a second theft of recovered numbers, in another's name |
 | [lookout-imported-holder-keeps-a-moved-id](lookout-imported-holder-keeps-a-moved-id.md) | An imported holder could not take an id that cannot be its handle |
 | [lookup-fails-at-a-fence-behind-a-balancer](lookup-fails-at-a-fence-behind-a-balancer.md) | Behind a load balancer, a lookup failed as a fence fell |
+| [lost-key-makes-a-proven-forgery](lost-key-makes-a-proven-forgery.md) | An honest change was called a proven forgery, since the entry that added its key was lost |
 | [lost-log-reader-kills-replicas](lost-log-reader-kills-replicas.md) | Replicas whose log's reader had gone all died at the next election |
 | [lying-mirror-holds-a-recovery-while-another-is-silent](lying-mirror-holds-a-recovery-while-another-is-silent.md) | One mirror held a recovery for as long as another was down |
 | [make-test-times-out-on-two-cores](make-test-times-out-on-two-cores.md) | `make test` failed on two cores |
@@ -733,6 +741,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [narrow-uplink-drops-healthy-replicas](narrow-uplink-drops-healthy-replicas.md) | On a narrow link, `recover --deliver` took healthy replicas for stalled |
 | [needless-cut-gives-up-an-unsaved-round](needless-cut-gives-up-an-unsaved-round.md) | A cut at the head that the answers settle said that saved entries may be lost |
 | [new-replica-seems-ready-for-writes](new-replica-seems-ready-for-writes.md) | A replica with no leader yet said that it was ready for writes |
+| [new-trustee-signs-an-older-draft-unasked](new-trustee-signs-an-older-draft-unasked.md) | Offline, a new trustee's key signs an older draft unasked (open) |
 | [newcomer-reads-a-departed-holders-documents](newcomer-reads-a-departed-holders-documents.md) | A newcomer with a departed holder's id became that holder, and read its documents |
 | [nginx-example-shuns-servers-that-are-back](nginx-example-shuns-servers-that-are-back.md) | The manual's nginx answered 502 while its servers were up |
 | [nginx-spools-and-holds-back-excerpts](nginx-spools-and-holds-back-excerpts.md) | nginx spooled excerpts to its disk, and held back their keep-alives |
@@ -763,6 +772,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [old-wording-proves-a-false-list](old-wording-proves-a-false-list.md) | A replica could choose wording 3, and have a false "no entries found" verified as complete |
 | [one-503-hides-a-mirrors-tail](one-503-hides-a-mirrors-tail.md) | One 503 made `audit --scan` call a rewritten mirror true to its end |
 | [one-absent-witness-undoes-until](one-absent-witness-undoes-until.md) | With a bare quorum, one witness that had been away made `explain --until` select too much |
+| [one-bucket-bounds-allocations-and-lookups](one-bucket-bounds-allocations-and-lookups.md) | A bucket's size stops sparse allocations, and an intruder's records stop its neighbours' lookups |
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
 | [one-failed-tile-untaints-a-forged-mirror](one-failed-tile-untaints-a-forged-mirror.md) | One failed tile took `tainted` from a forged mirror |
 | [one-key-gets-round-a-demand-for-two](one-key-gets-round-a-demand-for-two.md) | The log key and one edit key got round a demand for two |
@@ -1227,6 +1237,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [sdk-status-at-a-follower-denies-writes](sdk-status-at-a-follower-denies-writes.md) | `status` at a follower said that writes were refused |
 | [sdk-thousands-separators-become-members](sdk-thousands-separators-become-members.md) | `1,234` in a file of members was read as AS1 and AS234 |
 | [sdk-watch-is-blind-behind-a-balancer](sdk-watch-is-blind-behind-a-balancer.md) | Behind a load balancer, one stopped follower blinded a watch and failed exports |
+| [seals-over-a-crowded-bucket-cost-as-the-square](seals-over-a-crowded-bucket-cost-as-the-square.md) | Seals over one crowded bucket cost as the square |
 | [second-clerk-gets-status-4](second-clerk-gets-status-4.md) | On a large registry a second clerk was told that a sound change may lack force |
 | [second-draft-wipes-a-record](second-draft-wipes-a-record.md) | A second draft by the same key wiped fields without `--replace` |
 | [second-order-revives-a-long-deleted-record](second-order-revives-a-long-deleted-record.md) | An order to edit revived a record that was deleted long before |
