@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/node/replica/lead"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/store/archive/document"
@@ -35,15 +36,27 @@ func FuzzReadParcel(f *testing.F) {
 	}
 	batch := []server.Submission{{Change: change, Documents: [][]byte{make([]byte, entry.SaltSize), {1}}}}
 	f.Add(encode(attempt{7, 8, 9}, batch, batch))
+	cut := []server.Submission{{Change: change, Documents: [][]byte{{1}, make([]byte, entry.SaltSize)}}}
+	f.Add(encode(attempt{7, 8, 9}, cut, batch))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		p, err := readParcel(bytes.NewReader(body), parcelChanges)
 		if err != nil {
 			return
 		}
-		isCut := slices.ContainsFunc(slices.Concat(p.batches...), func(s server.Submission) bool {
-			return len(s.Documents) > 0 && len(s.Documents[len(s.Documents)-1]) < entry.SaltSize
-		})
-		if again := encode(p.attempt, p.batches...); !bytes.Equal(again, body) && (!isCut || len(again) >= len(body)) {
+		// Only the documents after a short one may be missing. With those put back, it must encode as it came.
+		in := codec.NewReader(body)
+		_, _, _ = in.Uint(), in.Uint(), in.Uint()
+		for _, batch := range p.batches {
+			in.Uint()
+			for i, s := range batch {
+				in.Bytes()
+				sent := readList(&in)
+				if short := slices.IndexFunc(sent, func(d []byte) bool { return len(d) < entry.SaltSize }); short >= 0 {
+					batch[i].Documents = append(s.Documents, sent[short+1:]...)
+				}
+			}
+		}
+		if !bytes.Equal(encode(p.attempt, p.batches...), body) {
 			t.Fatalf("%x is not the one encoding of its batch", body)
 		}
 	})
