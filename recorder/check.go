@@ -485,8 +485,16 @@ func (c *checker) checkRead(r *read) {
 		if r.Kind != "cell" {
 			want = m.inForce(r.Cell, r.Cell, r.At.Size)
 		}
+		if r.Kind == "whois" {
+			if want = inWhois(want, r.Flag, r.Wording); r.Wording < specificWording && !r.Earlier {
+				c.violate("M38", "old-wording", "%s: %d", r, r.Wording)
+			}
+		}
 		if !slices.Equal(saw.Routes, want) {
 			c.violate("N1 N4 N7 N10 N12", "wrong-routes", "%s: %q, not %q", r, saw.Routes, want)
+		}
+		if r.Flag != "" { // Only its routes are read.
+			return
 		}
 	}
 	first, end := r.Cell, r.Cell+1

@@ -163,8 +163,12 @@ func (k *clerk) edits() {
 		if rand.IntN(4) == 0 {
 			keys = []string{"--key", k.c.keyFile("trustee0"), "--key", k.c.keyFile("trustee1"), "--key", k.c.keyFile("trustee2")}
 		}
-		switch j := k.errand(mark, append([]string{"record", pick([]string{"create", "edit"}), block, "netname=" + mark}, keys...)...); j.Status {
+		how := pick([][]string{{"create"}, {"create", "--replace"}, {"create", "--replace"}, {"edit"}, {"edit"}})
+		switch j := k.errand(mark, slices.Concat([]string{"record"}, how, []string{block, "netname=" + mark}, keys)...); j.Status {
 		case 0:
+			if slices.Equal(how, []string{"create"}) && !slices.Contains(may, "") {
+				k.found("M18", "create-replaces", "%s took the place of one of %q, without --replace", mark, may)
+			}
 			may = []string{mark}
 		case 1, 2:
 		default:

@@ -365,6 +365,8 @@ func (l *load) anyRead() {
 		r = cellRead("rdap", cell)
 	case p < 86:
 		r = cellRead("whois", cell)
+		flagged := &read{Kind: "whois", Cell: cell, Query: numbers(cell, cell).String(), Flag: pick([]string{"-L", "-L", "-l", "-x"})}
+		defer l.ask(s, flagged)
 	case p < 89:
 		if r.Query = "holder:" + l.Holders[r.Of].String(); p < 88 {
 			r = cellRead("", cell)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"meridian.example/cadastre/checkpoint"
@@ -75,6 +76,10 @@ type read struct {
 	StateRoot []byte
 	Proof     []byte // kept if it is still to be verified
 	Saw       view
+	// For WHOIS.
+	Flag    string // -L, -l, -x or none
+	Wording byte   // as its proof says
+	Earlier bool   // the server may have run an earlier release
 	// For history, entries and documents.
 	Before, Next uint64
 	Items        []item
@@ -267,5 +272,5 @@ func (w *submit) String() string {
 }
 
 func (r *read) String() string {
-	return fmt.Sprintf("%s %q, asked by %s of %s at %s for %.2f s, checkpoint %s", r.Kind, r.Query, r.Session, r.Replica, clock(r.Start), float64(r.End-r.Start)/1e9, r.At)
+	return fmt.Sprintf("%s %q, asked by %s of %s at %s for %.2f s, checkpoint %s", r.Kind, strings.TrimSpace(r.Flag+" "+r.Query), r.Session, r.Replica, clock(r.Start), float64(r.End-r.Start)/1e9, r.At)
 }

@@ -75,6 +75,22 @@ func (m *model) inForce(first, last int, size uint64) (routes []string) {
 	return slices.Compact(routes)
 }
 
+// specificWording is the first wording in which WHOIS lists only the most specific routes. Earlier ones list all, as -L does.
+const specificWording = 14
+
+// inWhois picks, of the routes in force at a cell, those that WHOIS must list. A flag comes with the cell's prefix.
+func inWhois(routes []string, flag string, wording byte) []string {
+	pairs := slices.DeleteFunc(slices.Clone(routes), func(r string) bool { return strings.Contains(r, "/25 ") })
+	own := less(routes, pairs)
+	switch {
+	case flag == "-L", flag == "" && wording < specificWording:
+		return routes
+	case flag == "-l", flag == "" && len(own) == 0:
+		return pairs
+	}
+	return own
+}
+
 func less(these, those []string) []string {
 	return slices.DeleteFunc(slices.Clone(these), func(s string) bool { return slices.Contains(those, s) })
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -118,7 +119,7 @@ func (l *load) ask(s *session, r *read) (head *client.Head) {
 	}
 	at := anyOf(l.c.servers())
 	if r.Kind == "rdap" && at.rdap == "" || r.Kind == "whois" && at.whois == "" {
-		r.Kind = "cell"
+		*r = *cellRead("cell", r.Cell)
 	}
 	return l.askAt(s, at, r)
 }
@@ -248,6 +249,7 @@ func (l *load) history(s *session, at *node, r *read) error {
 
 var (
 	whoisAt     = regexp.MustCompile(`(?m)^% Checkpoint (\d+):(\d+), cosigned (\S+)`)
+	whoisProof  = regexp.MustCompile(`(?m)^% proof:\s+([\w+/]{4})`)
 	whoisMark   = regexp.MustCompile(`(?m)^mark:\s+(\S+)`)
 	whoisRoute  = regexp.MustCompile(`(?m)^route:\s+(\S+)\norigin:\s+(\S+)(?:\nmax-length:\s+(\S+))?`)
 	rdapRoute   = regexp.MustCompile(`route (\S+) (\S+)(?: max-length (\S+))?`)
@@ -258,7 +260,7 @@ var (
 func (l *load) stock(at *node, r *read) (err error) {
 	var body []byte
 	var handle string
-	if r.Kind == "rdap" {
+	if r.Earlier = at.program != "cadastre"; r.Kind == "rdap" {
 		if body, _, err = fetch(5*time.Second, at.scheme()+at.rdap+"/ip/"+r.Query, nil); err != nil {
 			return err
 		}
@@ -300,7 +302,7 @@ func (l *load) stock(at *node, r *read) (err error) {
 		}
 		defer conn.Close()
 		_ = conn.SetDeadline(time.Now().Add(5 * time.Second))
-		fmt.Fprintf(conn, "-r %s\r\n", r.Query)
+		fmt.Fprintf(conn, "-r %s\r\n", strings.TrimSpace(r.Flag+" "+r.Query))
 		if body, err = io.ReadAll(conn); err != nil {
 			return err
 		}
@@ -313,6 +315,11 @@ func (l *load) stock(at *node, r *read) (err error) {
 		dated, _ := time.Parse(time.RFC3339, string(m[3]))
 		r.Dated, r.Fenced = dated.Unix(), bytes.Contains(body, []byte("% WARNING:"))
 		r.Saw.Routes = routesIn(whoisRoute, string(body))
+		if m := whoisProof.FindSubmatch(body); m != nil {
+			if start, err := base64.StdEncoding.DecodeString(string(m[1])); err == nil {
+				r.Wording = start[0]
+			}
+		}
 		if m := whoisMark.FindSubmatch(body); m != nil {
 			r.Saw.Mark = string(m[1])
 		}
@@ -326,9 +333,11 @@ func (l *load) stock(at *node, r *read) (err error) {
 	} else if n, err := strconv.Atoi(strings.TrimPrefix(handle, handles)); err == nil {
 		holder = n
 	}
-	r.Saw.Spans = []span{{r.Cell, r.Cell, holder}}
-	if _, known := l.noted.LoadOrStore(fmt.Sprint(r.Kind, r.At.Epoch, r.Fenced, at.name), true); !known || rand.IntN(200) == 0 {
-		_ = os.WriteFile(l.c.path("answers", fmt.Sprint(r.Kind, "-", at.name, "-", r.Start)), body, 0o644)
+	if r.Flag == "" {
+		r.Saw.Spans = []span{{r.Cell, r.Cell, holder}}
+	}
+	if _, known := l.noted.LoadOrStore(fmt.Sprint(r.Kind, r.Flag != "", r.Earlier, r.At.Epoch, r.Fenced, at.name), true); !known || rand.IntN(200) == 0 {
+		_ = os.WriteFile(l.c.path("answers", fmt.Sprint(r.Kind, "-", at.name, "-", r.Start, map[bool]string{true: ".earlier"}[r.Earlier])), body, 0o644)
 	}
 	return nil
 }
