@@ -14,3 +14,4 @@ A seeded test holds both answers to what `Admit` then does, on 200 holders with 
 | **The keys suffice for a transfer; a voided change only if it is a purchase** | Chosen. A return to the pool is made afresh, with `transfer`. |
 
 If the holder's own signer stands and the change is voided all the same, the trustees ruled against it or against its buyer. A notice cannot tell which, so it does not offer it.
+A second tester then found a sale that fell as `dependent` before its withdrawal could show. So a seller is offered only what fell at its numbers, when the rules had passed all else.

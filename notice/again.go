@@ -91,8 +91,10 @@ func (n *Notice) repeat(u *Undone) (_ *Repeat, whyNot string) {
 		return nil, "lacks signatures or roles that this holder now asks for"
 	case u.Verdict.Class == verdict.Voided && (!isTransfer || transfer.To != n.Holder):
 		// The holder's own signer stands, so the ruling is against the change, or against whoever gained by it.
-		// A voided verdict also hides any other fault, such as that the holder had withdrawn the change.
 		return nil, "was undone by the trustees' ruling"
+	case isTransfer && transfer.To != n.Holder && u.Verdict.Fault != rules.NotHeld && u.Verdict.Fault != rules.Superseded:
+		// A verdict has only the first fault. The rules look at the numbers last, so only then are the signatures proven good, and not withdrawn.
+		return nil, "gives numbers away, and fell before the rules asked whether it had been withdrawn"
 	}
 	if edit, isSet := SetEditOf(n.recovery, u.Change, u.Verdict); isSet {
 		members, complete := edit.Members(n.pages)

@@ -56,6 +56,15 @@ func TestNoNoticeOffersAReturnToThePoolThatARulingUndid(t *testing.T) {
 	s.wantNoOffer(ruling, given.Index, "the trustees' ruling")
 }
 
+func TestNoNoticeOffersASaleThatFellBeforeAWithdrawalCouldShow(t *testing.T) {
+	s := newScene(t)
+	s.run("key new mole.key")
+	ruling := s.stolenFromNow(s.key("other.key").Public())
+	s.run("contact add OTHER mole.key --roles transfer --key other.key")
+	sold := site.Must(s.Client().Do(s.Context(), sale(victim, other, "10.1.5.0/24"), site.Keys{s.key("victim.key"), s.key("mole.key"), s.Registrar()}))
+	s.wantNoOffer(ruling, sold.Index, "whether it had been withdrawn")
+}
+
 func TestNoNoticeOffersACopyOfASaleThatWasVoidedByName(t *testing.T) {
 	s := newScene(t)
 	sold := site.Must(s.Client().Do(s.Context(), sale(victim, entry.Pool, "10.1.5.0/24"), site.Keys{s.key("victim.key"), s.Registrar()}))
