@@ -98,6 +98,9 @@ func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
 
 func TestKnownIssueOneSilentMirrorHoldsUpTheSearchForWhatIsOnlyKept(t *testing.T) {
 	t.Parallel()
+	if testenv.RanApart(t) {
+		return
+	}
 	kept := newKeptLog(t, 1)
 	whole := kept.archive.Handler(nil)
 	var took time.Duration

@@ -42,6 +42,9 @@ func (l *sameChunks) read(ctx context.Context, first, _ uint64) ([][]byte, error
 
 func TestMoreCoresHoldNoMoreOfAnIntrudersLargeChunks(t *testing.T) {
 	testenv.Slow(t)
+	if testenv.RanApart(t) {
+		return
+	}
 	const chunkBytes, mostHeld = 32 << 20, 384 << 20
 	l := &sameChunks{entries: logtest.Tiny(0, 0, ChunkSize)}
 	junk := bytes.Repeat([]byte("x"), 32<<10)

@@ -11,10 +11,14 @@ import (
 
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // It is not parallel, since it counts what the process reads from disks.
 func TestTheDailyCheckReadsTheDiskAndNotItsCache(t *testing.T) {
+	if testenv.RanApart(t) {
+		return
+	}
 	readsDisk := func(read func()) bool {
 		var before, after syscall.Rusage
 		must(t, syscall.Getrusage(syscall.RUSAGE_SELF, &before))

@@ -84,6 +84,9 @@ func TestWholeChunksShowWhatTilesDoAndCannotHideAChange(t *testing.T) {
 
 func TestChunksCrossANarrowLinkOnceAndWithoutTheirHints(t *testing.T) {
 	testenv.Slow(t)
+	if testenv.RanApart(t) {
+		return
+	}
 	log, random := make([][]byte, 2*segment.ChunkSize), rand.NewChaCha8([32]byte{})
 	for i := range log {
 		log[i] = make([]byte, 16)
