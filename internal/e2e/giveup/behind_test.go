@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/incident/settle"
 )
 
 // backedUp returns a running site, and a backup that lacks its last allocation.
@@ -63,8 +66,11 @@ func TestARecordsEdgeLetsARecoveryGoOnFromABackupOfBeforeAnUpkeep(t *testing.T) 
 }
 
 func cutAndServe(s *site.Site, flags ...string) {
-	s.Refused(findings.MissingEntries, nil, flags...)
-	flags = append(flags, s.Cut())
+	cuts := s.Refused(findings.MissingEntries, nil, flags...).Cuts
+	if cuts = slices.DeleteFunc(cuts, func(c head.Cut) bool { return c.RewindsTo > 0 }); len(cuts) != 1 {
+		s.Fatalf("besides rewinds, the cuts are %v, want one", cuts)
+	}
+	flags = append(flags, "--cut-at", settle.CutName(cuts[0].Tree))
 	s.Refused(findings.MissingEntries, nil, flags...)
 	s.Recover(0, append(flags, "--ruling", s.GiveUp())...)
 	s.Verify(0)

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/trust"
 )
 
 // A cut is a head that the trustees name, by size and root, where the rule finds none. It gives up every
@@ -20,18 +21,22 @@ type Cut struct {
 	// Marked says that it keeps every saved update, provided that at most one mirror has lied or lost its disk.
 	// Its end may be a round that was never saved.
 	Marked bool `json:"marked,omitempty"`
+	// RewindsTo, if not 0, is how many entries it keeps, and Point is those with their evidence. The rest of it is blank.
+	RewindsTo uint64             `json:"rewinds_to,omitempty"`
+	Point     *trust.RewindPoint `json:"-"`
 }
 
 // Cuts lists the newest note that the sources hold, and each earlier note, mirror's answer, escrowed
-// note and vouched tree that would do as a cut, shortest first.
+// note and vouched tree that would do as a cut, shortest first. Any Rewinds come before them.
 func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 	ev, err := evidence.withQuorum()
 	if err != nil {
 		return nil
 	}
+	cuts, _ = Rewinds(*ev, pool) // Rival pasts bar no other cut.
 	base := ev.base(pool)
 	if base == nil {
-		return nil
+		return cuts
 	}
 	trees := append(slices.Concat(treesOf(ev.Mirrors), ev.attested()), treeOf(base), ev.Floor)
 	for _, c := range ev.Cosigned {
@@ -47,7 +52,7 @@ func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 		}
 		// Whatever extends the marked cut keeps as much, and only adds what was not saved.
 		mark := !marked && ev.keepsEverySavedUpdate(pool, h)
-		cuts, marked = append(cuts, Cut{t, mark}), marked || mark
+		cuts, marked = append(cuts, Cut{Tree: t, Marked: mark}), marked || mark
 	}
 	return cuts
 }
@@ -67,12 +72,21 @@ func (ev *Evidence) worthListing(pool *stitch.Pool, trees []checkpoint.Tree, bas
 	return slices.Compact(listed)
 }
 
-// isEndHeld tells a copy's tree from one that only a receipt's or a record's hashes prove. The copy may have lost some of its last tile.
+// isEndHeld tells a copy's tree from one that only a receipt's or a record's hashes prove.
 func isEndHeld(tree *stitch.Tree) bool {
-	return canRead(tree, (tree.Size()-1)/segment.TileSize*segment.TileSize) || slices.ContainsFunc(tree.Sources(), func(src stitch.Source) bool {
-		_, isSparse := src.(*stitch.Sparse)
-		return !isSparse && src.Size() >= tree.Size()
-	})
+	return canRead(tree, (tree.Size()-1)/segment.TileSize*segment.TileSize) || isMostOfEndHeld(tree)
+}
+
+// isMostOfEndHeld reports whether most of a tile's worth of last entries can be read. A copy may have lost some, and a receipt has two.
+func isMostOfEndHeld(tree *stitch.Tree) bool {
+	reader, last := tree.NewReader(), min(tree.Size(), segment.TileSize)
+	var held uint64
+	for index := tree.Size() - last; index < tree.Size(); index++ {
+		if reader.Entry(index) != nil {
+			held++
+		}
+	}
+	return held > last/2
 }
 
 // attested lists the trees that a quorum of witnesses is known to have signed or voted for, though no cosigned note may show it.
@@ -222,6 +236,11 @@ func CutAt(evidence Evidence, pool *stitch.Pool, at checkpoint.Tree) (*Head, err
 		return nil, err
 	}
 	ev, _ := evidence.withQuorum() // Find has counted them.
+	if at.Size == ev.Floor.Size+1 {
+		if tree := pool.Prove(at.Size, at.Root, stitch.Exhaustive); ev.keptSize(tree) > 0 {
+			return ev.rewindAt(pool, tree)
+		}
+	}
 	base := ev.base(pool)
 	if base == nil {
 		return nil, ev.stuck(pool, stitch.Exhaustive)
@@ -264,6 +283,9 @@ func (ev *Evidence) cutAt(pool *stitch.Pool, at checkpoint.Tree, base *stitch.Tr
 	return h, nil
 }
 
+// AsCut returns h as a cut, without the evidence for any rewind.
+func (h *Head) AsCut() Cut { return Cut{Tree: treeOf(h.Tree), RewindsTo: h.RewindsTo} }
+
 // Abandoned lists the trees that the record of a cut names as given up.
 func (h *Head) Abandoned() (trees []checkpoint.Tree) {
 	for _, b := range h.Outside {
@@ -274,18 +296,23 @@ func (h *Head) Abandoned() (trees []checkpoint.Tree) {
 
 // AtRisk returns the indexes at which a cut may lose saved entries. It may be empty. They begin after the newest
 // note that the sources hold, or that each of the given cuts must keep, since a cut may go on along the wrong branch.
-func AtRisk(evidence Evidence, pool *stitch.Pool, cuts ...checkpoint.Tree) stitch.Span {
+func AtRisk(evidence Evidence, pool *stitch.Pool, cuts ...Cut) stitch.Span {
 	ev, err := evidence.withQuorum()
 	if err != nil {
 		return stitch.Span{}
 	}
 	risk := stitch.Span{End: ev.bound()}
-	if base := ev.base(pool); base != nil {
+	base := ev.base(pool)
+	if base != nil {
 		risk.First = base.Size()
-		for _, at := range cuts {
-			if cut := pool.Prove(at.Size, at.Root, stitch.Exhaustive); cut != nil {
-				risk.First = min(risk.First, at.Size, ev.mustKeep(pool, cut, base).Size())
-			}
+	} else if len(cuts) > 0 {
+		risk.First = cuts[0].RewindsTo
+	}
+	for _, at := range cuts {
+		if at.RewindsTo > 0 {
+			risk.First = min(risk.First, at.RewindsTo)
+		} else if cut := pool.Prove(at.Size, at.Root, stitch.Exhaustive); cut != nil && base != nil {
+			risk.First = min(risk.First, at.Size, ev.mustKeep(pool, cut, base).Size())
 		}
 	}
 	for _, c := range ev.Cosigned { // which exceed the bound only if too many witnesses have lied or lost their disks
