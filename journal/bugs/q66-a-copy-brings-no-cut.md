@@ -6,6 +6,6 @@
 
 **Cause.** No cut could end before the latest record. A copy was told from a receipt by whether its last tile was whole.
 
-**Fix.** The first copy now gets a [rewind](../rewinds.md). A tree also counts if most of its last 256 entries can be read.
+**Fix.** The first copy now gets a [rewind](../rewinds.md). A tree also counts if most of its last 256 entries can be read, not counting those given up.
 
 **Test.** `TestAMirrorThatWithholdsTheHashesAroundTheFloorHidesNoEarlierCopy` and `TestABackupThatLacksAnEntryOfItsLastTileIsStillACut`.

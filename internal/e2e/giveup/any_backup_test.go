@@ -425,3 +425,16 @@ func TestWithNoCopyAtAllNoCutHelps(t *testing.T) {
 	}
 	l.Refused(findings.MissingEntries, []string{"No cut helps without those hashes", "--certificate"}, "--fence-anyway")
 }
+
+func TestABackupFromAfterARewindServesTheNext(t *testing.T) {
+	l := newLife(t)
+	for range 2 {
+		l.write(3)
+		from := l.backUp()
+		l.write(9)
+		l.upkeep()
+		loseEveryNodesDisk(l.Site)
+		l.restore(from)
+	}
+	l.wantAllWell()
+}

@@ -64,7 +64,7 @@ func (ev *Evidence) worthListing(pool *stitch.Pool, trees []checkpoint.Tree, bas
 	for _, t := range slices.Compact(trees) {
 		if t.Size >= base.Size() {
 			listed = append(listed, t)
-		} else if tree := pool.Prove(t.Size, t.Root, stitch.Exhaustive); tree != nil && isEndHeld(tree) {
+		} else if tree := pool.Prove(t.Size, t.Root, stitch.Exhaustive); tree != nil && isEndHeld(pool, tree) {
 			listed = append(listed, t, treeOf(ev.mustKeep(pool, tree, base)))
 		}
 	}
@@ -73,20 +73,24 @@ func (ev *Evidence) worthListing(pool *stitch.Pool, trees []checkpoint.Tree, bas
 }
 
 // isEndHeld tells a copy's tree from one that only a receipt's or a record's hashes prove.
-func isEndHeld(tree *stitch.Tree) bool {
-	return canRead(tree, (tree.Size()-1)/segment.TileSize*segment.TileSize) || isMostOfEndHeld(tree)
+func isEndHeld(pool *stitch.Pool, tree *stitch.Tree) bool {
+	return canRead(tree, (tree.Size()-1)/segment.TileSize*segment.TileSize) || isMostOfEndHeld(pool, tree)
 }
 
-// isMostOfEndHeld reports whether most of a tile's worth of last entries can be read. A copy may have lost some, and a receipt has two.
-func isMostOfEndHeld(tree *stitch.Tree) bool {
-	reader, last := tree.NewReader(), min(tree.Size(), segment.TileSize)
-	var held uint64
-	for index := tree.Size() - last; index < tree.Size(); index++ {
-		if reader.Entry(index) != nil {
+// isMostOfEndHeld reports whether most of a tile's worth of last entries can be read, of those that were not given up.
+// A copy may have lost some, and a receipt has two.
+func isMostOfEndHeld(pool *stitch.Pool, tree *stitch.Tree) bool {
+	reader, tried, held := tree.NewReader(), 0, 0
+	for end := tree.Size(); end > 0 && tried < segment.TileSize; {
+		if hole, isGivenUp := pool.GivenUp.Covering(end - 1); isGivenUp {
+			end = hole.First()
+			continue
+		}
+		if end, tried = end-1, tried+1; reader.Entry(end) != nil {
 			held++
 		}
 	}
-	return held > last/2
+	return held > tried/2
 }
 
 // attested lists the trees that a quorum of witnesses is known to have signed or voted for, though no cosigned note may show it.

@@ -42,12 +42,12 @@ func Rewinds(ev Evidence, pool *stitch.Pool) (cuts []Cut, _ error) {
 	if base != nil {
 		offered = append(offered, past{tree: base})
 	}
-	if floor != nil && isEndHeld(floor) {
+	if floor != nil && isEndHeld(pool, floor) {
 		offered = append(offered, past{tree: floor})
 	}
 	for _, p := range pasts {
 		replaces := func(longer past) bool { return contains(longer.tree, p.Tree) && (longer.Travels() || !p.Travels()) }
-		if slices.ContainsFunc(offered, replaces) || !isMostOfEndHeld(p.tree) {
+		if slices.ContainsFunc(offered, replaces) || !isMostOfEndHeld(pool, p.tree) {
 			continue
 		}
 		edge, err := merkle.EdgeOf(p.tree, 0, p.Size)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
 )
@@ -74,5 +75,15 @@ func TestTwoPointsThatConflictAllowNoRewind(t *testing.T) {
 		if _, err := Rewinds(*ev, pool); !errors.As(err, new(*RivalPasts)) || len(Cuts(*ev, pool)) > 0 {
 			t.Errorf("with a fork of %d entries: %v", len(fork), err)
 		}
+	}
+}
+
+func TestABackupFromJustAfterAHoleIsOffered(t *testing.T) {
+	backup := founding.grow("true", 1030)
+	ev := before(backup.grow("true", 40), backup)
+	pool := stitch.NewPool(t.Context(), diskOf(backup, 512, 1024))
+	pool.GivenUp = merkle.Holes{{Level: 9, N: 1, Hash: backup[512:1024].tree().Root}}
+	if cuts, err := Rewinds(*ev, pool); len(cuts) != 1 {
+		t.Errorf("the rewinds are %v (%v)", cuts, err)
 	}
 }
