@@ -80,6 +80,7 @@ The missing fact was *when* a witness signed. A signature has no date that can b
 Retained checkpoints name their epoch only by number, and an honest witness may have cosigned a rival record's opening. So such a tree must hold the record itself.
 
 The first rule took the longest copy and stopped, by a guess at which copies are real. Now every copy is offered unless a longer history is proven to contain it. A hostile source can add to that list, and take nothing from it.
+The cut at the bare record's head is left off the list only if it has no entry past the rewind's. Listing it always made the first tester's script empty the registry again.
 A fork with no evidence blocks nothing, since retired keys could otherwise stop every rewind.
 
 **What it costs.** An epoch that ended in a cut gives no rewind into itself, since its witnesses' answers are outside the head. Nor does one whose answering witnesses have mostly left. A witness that loses its disk and then signs in a closed epoch counts among the *f*.

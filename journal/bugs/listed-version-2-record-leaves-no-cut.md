@@ -8,4 +8,4 @@
 
 **Fix.** A [rewind](../rewinds.md) needs only the size of that head, so it works after records of every version. Writing version 3 sooner would only have led to [the next bug](listed-upkeep-after-the-backup-empties-the-registry.md). The row in the limits is gone.
 
-**Test.** `TestARecoveryKeepsAllThatAnyOneBackupHolds` and `TestTheSameBackupServesASecondDisaster`. Two older tests took the only cut on offer. They now want exactly one besides the rewind, and take that.
+**Test.** `TestARecoveryKeepsAllThatAnyOneBackupHolds` and `TestTheSameBackupServesASecondDisaster`. Two older tests took the only cut on offer. They now want that to be the rewind, and still want the cut at the record's head to work.

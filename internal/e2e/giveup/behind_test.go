@@ -4,14 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/trust"
 )
 
 // backedUp returns a running site, and a backup that lacks its last allocation.
@@ -48,12 +48,13 @@ func TestACertificateLetsARecoveryGoOnFromABackupOfBeforeIt(t *testing.T) {
 	s.StopReplicas()
 	s.Recover(0, "--source", s.Replicas[0].Dir)
 	certificate := filepath.Join(s.AuditDir, "certificate")
+	floor := s.Verify(0).Head
 	s.Serve()
 
 	loseEveryNodesDisk(s)
 	s.NewAttempt("second")
 	s.Refused(findings.MissingEntries, []string{"--certificate"}, "--source", backup)
-	cutAndServe(s, "--source", backup, "--certificate", certificate)
+	cutAndServe(s, floor, "--source", backup, "--certificate", certificate)
 }
 
 func TestARecordsEdgeLetsARecoveryGoOnFromABackupOfBeforeAnUpkeep(t *testing.T) {
@@ -62,15 +63,15 @@ func TestARecordsEdgeLetsARecoveryGoOnFromABackupOfBeforeAnUpkeep(t *testing.T) 
 		s.Fatal(out)
 	}
 	loseEveryNodesDisk(s)
-	cutAndServe(s, "--source", backup)
+	cutAndServe(s, site.Must(trust.Parse(site.Must(os.ReadFile(s.Trust)))).Current().Record.Head, "--source", backup)
 }
 
-func cutAndServe(s *site.Site, flags ...string) {
-	cuts := s.Refused(findings.MissingEntries, nil, flags...).Cuts
-	if cuts = slices.DeleteFunc(cuts, func(c head.Cut) bool { return c.RewindsTo > 0 }); len(cuts) != 1 {
-		s.Fatalf("besides rewinds, the cuts are %v, want one", cuts)
+// cutAndServe cuts at the latest record's head, as earlier releases' trustees must. The one cut on offer is the rewind, which keeps more.
+func cutAndServe(s *site.Site, floor checkpoint.Tree, flags ...string) {
+	if cuts := s.Refused(findings.MissingEntries, nil, flags...).Cuts; len(cuts) != 1 || cuts[0].RewindsTo == 0 {
+		s.Fatalf("the cuts are %v, want one rewind", cuts)
 	}
-	flags = append(flags, "--cut-at", settle.CutName(cuts[0].Tree))
+	flags = append(flags, "--cut-at", settle.CutName(floor))
 	s.Refused(findings.MissingEntries, nil, flags...)
 	s.Recover(0, append(flags, "--ruling", s.GiveUp())...)
 	s.Verify(0)

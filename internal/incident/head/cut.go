@@ -44,10 +44,10 @@ func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 			trees = append(trees, c.Note.Tree)
 		}
 	}
-	marked := false
+	rewinds, marked := slices.Clone(cuts), false
 	for _, t := range ev.worthListing(pool, trees, base) {
 		h, err := ev.cutAt(pool, t, base)
-		if err != nil {
+		if err != nil || t == ev.Floor && slices.ContainsFunc(rewinds, func(c Cut) bool { return c.outdoes(h.Tree) }) {
 			continue
 		}
 		// Whatever extends the marked cut keeps as much, and only adds what was not saved.

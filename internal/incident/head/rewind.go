@@ -111,6 +111,21 @@ func (c Cut) Subtrees(pool *stitch.Pool) []merkle.Subtree {
 	return edge.PaddedSubtrees(c.Size)
 }
 
+// outdoes reports whether a rewind that any trustee can sign keeps all that a longer history has, as when only a record's hashes prove that.
+func (c Cut) outdoes(longer *stitch.Tree) bool {
+	if !c.Point.Travels() {
+		return false
+	}
+	for index, reader := c.RewindsTo, longer.NewReader(); index < longer.Size(); {
+		hole, isLost := reader.Chunk(index / stitch.ChunkSize).Holes.Covering(index)
+		if !isLost {
+			return false
+		}
+		index = hole.End()
+	}
+	return true
+}
+
 // keptSize returns how many entries a head keeps if it rewinds the log, or else 0.
 func (ev *Evidence) keptSize(tree *stitch.Tree) uint64 {
 	if tree == nil || tree.Size() != ev.Floor.Size+1 || !tree.IsBlank(ev.Floor.Size) {
