@@ -1,7 +1,6 @@
 package certificate
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -31,10 +30,7 @@ func (v *Verified) Proven() []string {
 	}
 	witnessed := fmt.Sprintf("Witnessed: epoch %d was fenced, and the head (%d entries, root %s) contains the last checkpoints of %d of its %d witnesses and %d of its %d mirrors.",
 		r.Epoch-1, r.Head.Size, r.Head.Root, len(v.Witnesses), len(old.Witnesses.Members), len(v.Mirrors), len(old.Mirrors.Members))
-	if kept := v.Weight.Rewind; kept != nil {
-		witnessed = fmt.Sprintf("Rewound: epoch %d was fenced, and the log was REWOUND to %d entries, with root %s. The head (%d entries, root %s) is those, and then only blanks.",
-			r.Epoch-1, kept.Size, kept.Root, r.Head.Size, r.Head.Root)
-	} else if v.HeadHoldsEverySavedUpdate() {
+	if v.HeadHoldsEverySavedUpdate() {
 		if len(r.Unsaved) > 0 {
 			witnessed += fmt.Sprintf(" The answers prove that nothing was saved on the %d branches that it leaves out.", len(r.Unsaved))
 		}
@@ -69,11 +65,7 @@ func (v *Verified) NotProven() []string {
 			v.Quarantined, VerdictsSuffix))
 	}
 	for _, e := range v.Chain.Epochs() {
-		for _, h := range e.Record.LostRanges() {
-			if h.IsBlank() {
-				lines = append(lines, fmt.Sprintf("What entries %d to %d held. Even their hashes were lost, and epoch %d REWOUND the log and GAVE THEM UP.", h.First, h.End-1, e.Number))
-				continue
-			}
+		for _, h := range e.Record.Lost {
 			lines = append(lines, fmt.Sprintf("What entries %d to %d held. They were witnessed, no copy had them, and epoch %d GAVE THEM UP.",
 				h.First, h.End-1, e.Number))
 		}
@@ -88,11 +80,7 @@ func (v *Verified) NotProven() []string {
 	if !v.HeadHoldsEverySavedUpdate() {
 		lines = append(lines, "That no saved update was on a branch that was given up: a quorum of witnesses, or every mirror, must exclude each.")
 	}
-	if kept := v.Weight.Rewind; kept != nil {
-		word := cmp.Or(kept.Word(), "the trustees who signed this record, since this copy does not carry their evidence")
-		lines = append(lines, fmt.Sprintf("That the log began with the %d entries to which it was rewound. No hashes link them to the head of epoch %d's record. It rests on the word of %s.",
-			kept.Size, v.fenced().Number, word))
-	} else if !v.Vouched {
+	if !v.Vouched {
 		lines = append(lines, "That the head's last entries were witnessed. "+strings.Join(v.Weight.Doubts(v.Record.Head), " "))
 	}
 	return append(lines,

@@ -21,7 +21,7 @@ func (n Notice) String() string {
 	var s strings.Builder
 	fmt.Fprintf(&s, "The trustees recovered the registry at entry %d, and opened epoch %d. Changes proven unauthorized were set aside.",
 		n.Record.Head.Size, n.Record.Epoch)
-	for _, hole := range n.Record.LostRanges() {
+	for _, hole := range n.Record.Lost {
 		fmt.Fprintf(&s, " Entries %d to %d were in no copy, and were given up.", hole.First, hole.End-1)
 	}
 	for _, branch := range n.Record.Abandoned {

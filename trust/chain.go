@@ -38,7 +38,7 @@ func NewChain(founding *Record) (*Chain, error) {
 	if err := founding.Config.Approved(founding); err != nil {
 		return nil, fmt.Errorf("founding record: %w", err)
 	}
-	return &Chain{epochs: []*Epoch{newEpoch(nil, founding, founding.Context(), Addresses{})}}, nil
+	return &Chain{epochs: []*Epoch{newEpoch(founding, founding.Context(), Addresses{})}}, nil
 }
 
 // Name returns the registry's name, which is only a label.
@@ -125,7 +125,7 @@ func (c *Chain) Extend(records ...*Record) (*Chain, error) {
 		if last.inFile != nil && last.inFile[r.Digest()] {
 			addresses = last.addresses
 		}
-		next := newEpoch(last, r, context, addresses)
+		next := newEpoch(r, context, addresses)
 		next.inFile = last.inFile
 		c = &Chain{append(slices.Clip(c.epochs), next)}
 	}
@@ -212,11 +212,11 @@ func (c *Chain) Claims(origin string) bool {
 }
 
 // HoleFrom returns the first range that the trustees gave up and that ends after
-// index. A node's own list of holes could hide anything. Of two equal ranges the later counts, since a blank replaces a hole.
+// index. A node's own list of holes could hide anything.
 func (c *Chain) HoleFrom(index uint64) (first Hole, found bool) {
 	for _, record := range c.Records(1) {
 		for _, hole := range record.Lost {
-			if hole.End > index && (!found || hole.First < first.First || hole.First == first.First && hole.End >= first.End) {
+			if hole.End > index && (!found || hole.First < first.First || hole.First == first.First && hole.End > first.End) {
 				first, found = hole, true
 			}
 		}

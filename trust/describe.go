@@ -53,11 +53,7 @@ func (r *Record) Describe() string {
 	if r.KeptIrregular > 0 {
 		t.line("KEEPS %d irregular changes: they are valid, but the leader should have refused them. The findings list them.", r.KeptIrregular)
 	}
-	for _, h := range r.LostRanges() {
-		if h.IsBlank() {
-			t.line("REWINDS the log, and GIVES UP entries %d to %d. Blanks take their place, since even their hashes are lost.", h.First, h.End-1)
-			continue
-		}
+	for _, h := range r.Lost {
 		t.line("GIVES UP entries %d to %d. They were witnessed, and may have been saved updates. Their hash is %s.", h.First, h.End-1, h.Hash)
 	}
 	for _, b := range r.Abandoned {

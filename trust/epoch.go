@@ -21,7 +21,6 @@ type Epoch struct {
 	Context Hash   // what changes are signed for
 	Config  Config // the record's, with the chain's Addresses applied
 
-	before    *Epoch // nil at the founding
 	members   map[string]member
 	addresses Addresses
 	// inFile has the digests of the records that the addresses came with, and so do not give way to.
@@ -44,8 +43,8 @@ type member struct {
 	ref  checkpoint.KeyRef
 }
 
-func newEpoch(before *Epoch, r *Record, context Hash, addresses Addresses) *Epoch {
-	e := &Epoch{Number: r.Epoch, Record: r, Digest: r.Digest(), Context: context, Config: addresses.apply(&r.Config), before: before, addresses: addresses}
+func newEpoch(r *Record, context Hash, addresses Addresses) *Epoch {
+	e := &Epoch{Number: r.Epoch, Record: r, Digest: r.Digest(), Context: context, Config: addresses.apply(&r.Config), addresses: addresses}
 	e.Origin = fmt.Sprintf("%s/%d/%s", r.Registry, r.Epoch, e.Digest)
 	e.members = make(map[string]member)
 	for role, g := range map[Role]Group{Witness: e.Config.Witnesses, Mirror: e.Config.Mirrors} {

@@ -43,7 +43,7 @@ func (a Addresses) clone() Addresses {
 func (c *Chain) WithAddresses(a Addresses) *Chain {
 	moved, a := &Chain{}, a.clone()
 	for _, e := range c.epochs {
-		moved.epochs = append(moved.epochs, newEpoch(moved.Epoch(e.Number-1), e.Record, e.Context, a))
+		moved.epochs = append(moved.epochs, newEpoch(e.Record, e.Context, a))
 	}
 	return moved
 }

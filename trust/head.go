@@ -23,13 +23,6 @@ type Hashes interface {
 // ProveHead returns what CheckHead needs for r, the record after e, given the
 // hashes of r's head. An answer on another branch gets no proof.
 func (e *Epoch) ProveHead(r *Record, head Hashes) []Prefix {
-	if r.Rewinds() {
-		kept, err := provePrefix(head, e.KeptSize(r), r.Head.Size)
-		if err != nil {
-			return nil
-		}
-		return []Prefix{kept}
-	}
 	trees := []checkpoint.Tree{e.Record.Head}
 	for _, a := range r.Answers {
 		trees = append(trees, a.Tree)
@@ -86,19 +79,19 @@ func (e *Epoch) answersIn(r *Record, contains func(checkpoint.Tree) bool) Within
 }
 
 // CheckHead checks that the head of r, a record that passes CheckNext, is proven
-// to extend e's head or to rewind the log, and that a quorum of witnesses' answers is in it or on
+// to extend e's head, and that a quorum of witnesses' answers is in it or on
 // branches that r leaves out by name. WeighHead says what those answers prove.
 func (e *Epoch) CheckHead(r *Record, prefixes []Prefix) (Within, error) {
 	if e.Escrows() && len(r.Unsaved) > 0 {
 		return Within{}, errors.New("it leaves out answers as unsaved, which in an epoch that escrows only a cut can do")
 	}
-	proven, err := e.provenWithin(r, prefixes)
+	proven, err := e.testimony(r).provenWithin(r.Head, prefixes)
 	if err != nil {
 		return Within{}, err
 	}
 	within := e.answersIn(r, func(t checkpoint.Tree) bool { return proven[t] })
 	counted := e.answersIn(r, func(t checkpoint.Tree) bool {
-		return proven[t] || r.names(t)
+		return proven[t] || slices.Contains(r.Abandoned, t) || slices.Contains(r.Unsaved, t)
 	})
 	if need := e.Config.Witnesses.Quorum; len(counted.Witnesses) < need {
 		return Within{}, fmt.Errorf("the head is proven to contain the answers of %d witnesses, and must contain %d", len(within.Witnesses), need)
@@ -106,21 +99,9 @@ func (e *Epoch) CheckHead(r *Record, prefixes []Prefix) (Within, error) {
 	return within, nil
 }
 
-func (e *Epoch) provenWithin(r *Record, prefixes []Prefix) (map[checkpoint.Tree]bool, error) {
-	if r.Rewinds() { // Every answer is of e's head or more, so none is within.
-		_, err := e.checkRewind(r, prefixes)
-		return nil, err
-	}
-	return e.testimony(r).provenWithin(r.Head, prefixes)
-}
-
 // WeighHead weighs the head of r, a record that passes CheckNext, by its answers,
 // its Branches and its Cosigned note.
 func (e *Epoch) WeighHead(r *Record, prefixes []Prefix) (Weight, error) {
-	if r.Rewinds() { // It has no entry past e's head, so no last entries are in doubt.
-		kept, err := e.checkRewind(r, prefixes)
-		return Weight{Rewind: kept, Witnessed: r.Head.Size, Credible: r.Head.Size, Mirrored: r.Head.Size}, err
-	}
 	w, err := e.testimony(r).Weigh(r.Head, prefixes, r.Branches)
 	if err == nil && r.Escrow != nil { // an honest mirror has counted a quorum's votes for it
 		w.Standing, w.Witnessed, w.Credible = Vouched, r.Head.Size, r.Head.Size
@@ -160,8 +141,7 @@ var ErrExcluded = errors.New("the answers prove that the end of its head was nev
 
 // CheckDraft is a trustee's check of the head of r, a record that passes CheckNext, by the
 // proofs that travel with it. The head must hold every saved update that r does not give up
-// in public, and must not end in what was provably never saved. If the weight has a Rewind with
-// no Word, the trustee must find the evidence for it: see [Epoch.RewindPointOf].
+// in public, and must not end in what was provably never saved.
 func (e *Epoch) CheckDraft(r *Record) (Weight, error) {
 	if _, err := e.CheckHead(r, r.Proofs); err != nil {
 		return Weight{}, fmt.Errorf("%w, so it could drop saved updates", err)
@@ -169,9 +149,6 @@ func (e *Epoch) CheckDraft(r *Record) (Weight, error) {
 	w, err := e.WeighHead(r, r.Proofs)
 	if err != nil {
 		return Weight{}, err
-	}
-	if r.Rewinds() {
-		return w, nil
 	}
 	if e.Escrows() { // CheckNext saw the head escrowed, and liars' answers could exclude the only such head
 		return w, nil

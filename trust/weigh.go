@@ -30,8 +30,6 @@ type Weight struct {
 	Complete bool
 	// MoreWitnessed says that a quorum's answers may share an entry outside the head.
 	MoreWitnessed bool
-	// Rewind is nil unless the head rewinds the log. It is then the tree that the head keeps.
-	Rewind *RewindPoint
 }
 
 // A Branch shows how an answer that is longer than a head bears on it.

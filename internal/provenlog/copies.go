@@ -50,9 +50,6 @@ type Sources struct {
 	// CopyLocal says how much it keeps of what directories give.
 	OwnCopy   string
 	CopyLocal LocalCopying
-	// Rewound has the subtrees of a rewind's head, while its record is not in the chain: the kept tree's, and then the blanks.
-	// With those of one source, no search has to find that head among mixtures with junk.
-	Rewound []merkle.Subtree
 	// Searches, if set, spares each opening of these sources the long searches of those before it.
 	Searches *stitch.Searches
 }
@@ -109,8 +106,12 @@ func (s Sources) Open(ctx context.Context, chain *trust.Chain) *Copies {
 
 // OpenAround is Open for those who have no chain, but know what was given up.
 func (s Sources) OpenAround(ctx context.Context, lost merkle.Holes) *Copies {
+	known := stitch.NewSparse("records")
+	for _, h := range lost {
+		known.AddHash(stitch.SpanOf(h), h.Hash)
+	}
 	s.Key, s.SpareKey = nil, nil
-	return s.open(ctx, nil, fromHoles("records", lost), lost)
+	return s.open(ctx, nil, known, lost)
 }
 
 // Prove returns the log with this head, less what the trustees gave up, or nil if
@@ -193,16 +194,10 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 	for _, r := range s.Receipts {
 		c.Notes = append(c.Notes, r.Checkpoint)
 	}
-	sparse := []stitch.Source{fromReceipts(s.Receipts), fromCertificates(s.Certificates), known}
-	// They are a source of their own, since a record may give the true hash of the same entries.
-	blanks := merkle.Outermost(givenUp, merkle.Holes(s.Rewound).Blanks()).Blanks()
-	if len(blanks) > 0 {
-		sparse = append(sparse, fromHoles("blanks", slices.Concat(blanks, s.Rewound)))
-	}
-	c.Pool = stitch.NewPool(ctx, slices.Concat(pool, tails, sparse)...)
+	c.Pool = stitch.NewPool(ctx, slices.Concat(pool, tails, []stitch.Source{fromReceipts(s.Receipts), fromCertificates(s.Certificates), known})...)
 	c.Pool.NewMender, c.Pool.GivenUp, c.Pool.Sound = newMenders(ctx, pool), givenUp, isSound
 	c.Pool.Rescue, c.Pool.Proven = newRescue(ctx, pool, givenUp), keeperAmong(pool).keepRead
-	c.Pool.Searches, c.Pool.Blanks = s.Searches, blanks
+	c.Pool.Searches = s.Searches
 	return c
 }
 
@@ -248,14 +243,6 @@ func isSound(b []byte) bool {
 	}
 	id := change.ID()
 	return !slices.ContainsFunc(change.Signatures, func(s entry.Signature) bool { return !sig.Verify(s.Key, id, s.Value) })
-}
-
-func fromHoles(name string, holes merkle.Holes) stitch.Source {
-	s := stitch.NewSparse(name)
-	for _, h := range holes {
-		s.AddHash(stitch.SpanOf(h), h.Hash)
-	}
-	return s
 }
 
 func fromReceipts(receipts []*receipt.Receipt) stitch.Source {

@@ -188,7 +188,7 @@ func (l *Log) NewHoles() merkle.Holes {
 // wasGivenUp reports whether all of a hole lies in what the trustees gave up.
 func (l *Log) wasGivenUp(h merkle.Subtree) bool {
 	lost, ok := l.lost.Covering(h.First())
-	return ok && (lost.Level > h.Level || lost == h)
+	return ok && lost.Level >= h.Level
 }
 
 // Lost returns the subtrees that these records give up.

@@ -6,8 +6,6 @@
 
 **Cause.** The record's edge has one hash for entries 0 to 1,023. Nothing inside can be proven under it without the hashes of entries 910 to 1,023, and every head had to extend that record's.
 
-**Fix.** A recovery can [rewind](../rewinds.md) the log to the backup's checkpoint. The same holds after a recovery's record, and for a recovery's seed as the only copy. If a late receipt proves the witnesses' head, the refusal lists the rewind beside the hole.
+**Still open.** A [rewind](../rewinds.md) fixed it, but its rule was unsound and was reverted. Make a backup after each upkeep and recovery.
 
-**Test.** `TestARecoveryKeepsAllThatAnyOneBackupHolds`, which is seeded, and the others in its file. `TestARewindKeepsOnlyAHistoryThatWasSaved` has the rule. The tester's script passes unchanged.
-
-**Cost.** Trustees and readers of certificates need this release for such a recovery.
+**Test.** `TestKnownIssueAnUpkeepAfterTheLastBackupLosesThatBackup`.

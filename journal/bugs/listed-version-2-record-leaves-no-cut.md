@@ -6,6 +6,6 @@
 
 **Cause.** A record of version 2 has no edge, so nothing could be appended to its head.
 
-**Fix.** A [rewind](../rewinds.md) needs only the size of that head, so it works after records of every version. Writing version 3 sooner would only have led to [the next bug](listed-upkeep-after-the-backup-empties-the-registry.md). The row in the limits is gone.
+**Still open.** A [rewind](../rewinds.md) fixed it, but its rule was unsound and was reverted. Writing version 3 sooner would only lead to [the next bug](listed-upkeep-after-the-backup-empties-the-registry.md). A later receipt, or the certificate of that record, gives a cut.
 
-**Test.** `TestARecoveryKeepsAllThatAnyOneBackupHolds` and `TestTheSameBackupServesASecondDisaster`. Two older tests took the only cut on offer. They now want that to be the rewind, and still want the cut at the record's head to work.
+**Test.** `TestKnownIssueARecordOfVersion2LeavesNoCutForAnEarlierBackup`.

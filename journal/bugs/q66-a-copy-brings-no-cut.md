@@ -6,6 +6,6 @@
 
 **Cause.** No cut could end before the latest record. A copy was told from a receipt by whether its last tile was whole.
 
-**Fix.** The first copy now gets a [rewind](../rewinds.md). A tree also counts if most of its last 256 entries can be read, not counting those given up.
+**Fix.** A tree also counts if a source that is a copy of the log reaches its end. The first case is still open, since the [rewind](../rewinds.md) that fixed it was reverted.
 
-**Test.** `TestAMirrorThatWithholdsTheHashesAroundTheFloorHidesNoEarlierCopy` and `TestABackupThatLacksAnEntryOfItsLastTileIsStillACut`.
+**Test.** `TestABackupThatLacksAnEntryOfItsLastTileIsStillACut`, and `TestKnownIssueAMirrorThatWithholdsTheHashesAroundTheFloorHidesAnEarlierCopy`.

@@ -62,7 +62,7 @@ signatures are awaited.`,
 	// --newest-rules fails an upkeep before its fence unless every replica knows the newest rules. It is off
 	// so that a key can be rotated in the middle of an upgrade. Turn it on for an upkeep that is only for the rules.
 	flags.BoolVar(&job.NewestRules, "newest-rules", false, "adopt the newest version of the rules, or do nothing")
-	// --newest-record makes the record ready to carry bases on. It is off because programs of
+	// --newest-record gives the record its head's edge, without which a backup of before it allows no recovery. It is off because programs of
 	// releases before 0.16.0 then stop. Turn it on once members have upgraded, if the trustees hold no sittings. See journal/record-v3.md.
 	flags.BoolVar(&job.NewestRecord, "newest-record", false, "make the record of version 3 even with no base to carry on, or do nothing")
 	flagset.AddDropBase(cmd, &dropBases)

@@ -44,7 +44,7 @@ func trusteeSignCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			unchecked, err := f.vet(r)
+			unchecked, err := f.vet(r.Statement)
 			if err != nil {
 				return err
 			}
@@ -71,10 +71,10 @@ func trusteeSignCommand() *cobra.Command {
 
 const cutAtHelp = "agree to the cut that the trustees chose, which may lose saved updates"
 
-// vet refuses a recovery's record whose cut the trustee has not typed, that their check called wrong, or that rewinds with no evidence.
+// vet refuses a recovery's record whose cut the trustee has not typed, or that their check called wrong.
 // It reports whether the statement is such a record, and no check by this key has found it right.
-func (f *offlineFlags) vet(r *ceremony.Review) (unchecked bool, _ error) {
-	record, isRecord := r.Statement.(*trust.Record)
+func (f *offlineFlags) vet(s trust.Statement) (unchecked bool, _ error) {
+	record, isRecord := s.(*trust.Record)
 	if !isRecord || record.Kind != trust.Recovery {
 		return false, nil
 	}
@@ -85,10 +85,6 @@ func (f *offlineFlags) vet(r *ceremony.Review) (unchecked bool, _ error) {
 	if last == ceremony.CheckedWrong && !f.despiteCheck {
 		return false, wrongRecord{[]string{"your last `cadastre trustee check` said so. Check it again, or have it drafted again. " +
 			"Only if colleagues have signed it already, and writes cannot resume without it, give --despite-check"}}
-	}
-	if w := r.Weight; last != ceremony.CheckedRight && w != nil && w.Rewind != nil && w.Rewind.Word() == "" {
-		return false, errors.New("nothing was signed: the record rewinds the log, and nothing in this copy shows that the history which it keeps was the registry's. " +
-			"Run `cadastre trustee check` with this key, or have it drafted at a cut that does not need that")
 	}
 	return last != ceremony.CheckedRight, err
 }

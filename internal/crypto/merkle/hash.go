@@ -63,62 +63,7 @@ func SubtreeOf(first, end uint64, hash Hash) (Subtree, bool) {
 // Holes lists disjoint subtrees, in order, whose entries are lost.
 type Holes []Subtree
 
-// Blank stands in a tree for a subtree whose very hash is lost. It is of no leaf or node, since their hashes begin with a prefix.
-var Blank Hash = sha256.Sum256([]byte("cadastre blank v1\n"))
-
-// Blanks returns the fewest blank subtrees that cover the entries [first, end).
-func Blanks(first, end uint64) (blanks Holes) {
-	for first < end {
-		level := min(bits.TrailingZeros64(first), bits.Len64(end-first)-1)
-		blanks = append(blanks, Subtree{Level: level, N: first >> level, Hash: Blank})
-		first += 1 << level
-	}
-	return blanks
-}
-
-// Padded returns the root that the tree has once blanks follow it up to a size.
-func (e *Edge) Padded(size uint64) Hash {
-	padded := *e
-	for _, blank := range Blanks(e.size, size) {
-		padded.AppendSubtree(blank.Level, blank.Hash)
-	}
-	return padded.Root()
-}
-
-// PaddedSubtrees returns those from which Padded makes the root: the edge's own, and then the blanks.
-func (e *Edge) PaddedSubtrees(size uint64) []Subtree {
-	subtrees := completeSubtrees(e.size)
-	for i, s := range subtrees {
-		subtrees[i].Hash = e.nodes[s.Level]
-	}
-	return append(subtrees, Blanks(e.size, size)...)
-}
-
-// EdgeInProof returns the edge of the older tree in a consistency proof up to a size, and whether that gives its root.
-// It does not check the rest of the proof.
-func EdgeInProof(proof []Hash, old uint64, oldRoot Hash, size uint64) (Edge, bool) {
-	bottom, siblings, err := path(0, old, size, nil)
-	if bottom.first == 0 { // The proof leaves out a node that is the whole of the older tree.
-		proof = append([]Hash{oldRoot}, proof...)
-	}
-	if err != nil || len(proof) != len(siblings)+1 {
-		return Edge{}, false
-	}
-	var hashes []Hash
-	for i, s := range siblings {
-		if s.first < old {
-			hashes = append(hashes, proof[len(siblings)-i])
-		}
-	}
-	return CheckEdge(append(hashes, proof[0]), old, oldRoot)
-}
-
-// Blanks returns those of the holes that are blank.
-func (h Holes) Blanks() Holes {
-	return slices.DeleteFunc(slices.Clone(h), func(s Subtree) bool { return s.Hash != Blank })
-}
-
-// Outermost sorts subtrees and drops those that lie within another. A blank replaces a hole of the same entries.
+// Outermost sorts subtrees and drops those that lie within another.
 func Outermost(lists ...Holes) Holes {
 	all := slices.Concat(lists...)
 	slices.SortFunc(all, func(a, b Subtree) int {
@@ -128,8 +73,6 @@ func Outermost(lists ...Holes) Holes {
 	for _, h := range all {
 		if len(kept) == 0 || h.First() >= kept[len(kept)-1].End() {
 			kept = append(kept, h)
-		} else if last := &kept[len(kept)-1]; h.Hash == Blank && h.Level == last.Level {
-			*last = h
 		}
 	}
 	return kept

@@ -6,12 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/incident/settle"
-	"meridian.example/cadastre/trust"
 )
 
 // backedUp returns a running site, and a backup that lacks its last allocation.
@@ -48,13 +45,12 @@ func TestACertificateLetsARecoveryGoOnFromABackupOfBeforeIt(t *testing.T) {
 	s.StopReplicas()
 	s.Recover(0, "--source", s.Replicas[0].Dir)
 	certificate := filepath.Join(s.AuditDir, "certificate")
-	floor := s.Verify(0).Head
 	s.Serve()
 
 	loseEveryNodesDisk(s)
 	s.NewAttempt("second")
 	s.Refused(findings.MissingEntries, []string{"--certificate"}, "--source", backup)
-	cutAndServe(s, floor, "--source", backup, "--certificate", certificate)
+	cutAndServe(s, "--source", backup, "--certificate", certificate)
 }
 
 func TestARecordsEdgeLetsARecoveryGoOnFromABackupOfBeforeAnUpkeep(t *testing.T) {
@@ -63,15 +59,12 @@ func TestARecordsEdgeLetsARecoveryGoOnFromABackupOfBeforeAnUpkeep(t *testing.T) 
 		s.Fatal(out)
 	}
 	loseEveryNodesDisk(s)
-	cutAndServe(s, site.Must(trust.Parse(site.Must(os.ReadFile(s.Trust)))).Current().Record.Head, "--source", backup)
+	cutAndServe(s, "--source", backup)
 }
 
-// cutAndServe cuts at the latest record's head, as earlier releases' trustees must. The one cut on offer is the rewind, which keeps more.
-func cutAndServe(s *site.Site, floor checkpoint.Tree, flags ...string) {
-	if cuts := s.Refused(findings.MissingEntries, nil, flags...).Cuts; len(cuts) != 1 || cuts[0].RewindsTo == 0 {
-		s.Fatalf("the cuts are %v, want one rewind", cuts)
-	}
-	flags = append(flags, "--cut-at", settle.CutName(floor))
+func cutAndServe(s *site.Site, flags ...string) {
+	s.Refused(findings.MissingEntries, nil, flags...)
+	flags = append(flags, s.Cut())
 	s.Refused(findings.MissingEntries, nil, flags...)
 	s.Recover(0, append(flags, "--ruling", s.GiveUp())...)
 	s.Verify(0)

@@ -154,11 +154,6 @@ func (r *Review) String() string {
 	if len(record.Abandoned) > 0 {
 		effect += "WARNING: it CUTS the log. Saved updates outside its head may be lost: `cadastre trustee check` says which entries.\n"
 	}
-	if r.Weight != nil && r.Weight.Rewind != nil {
-		kept := r.Weight.Rewind
-		effect += fmt.Sprintf("It keeps the first %d entries, with root %s. That the log began with them rests on the word of %s.\n",
-			kept.Size, kept.Root, cmp.Or(kept.Word(), "the drafter, until `cadastre trustee check` has asked the witnesses"))
-	}
 	return r.describe(record.Describe(), r.doubts()+effect+"The state root is the drafter's word, until `cadastre trustee check` has recomputed it.\n")
 }
 

@@ -62,11 +62,8 @@ func (h History) mayHaveBranchedOff(record *trust.Record) bool {
 			return r.Kind == trust.Upkeep && branch != r.Head && slices.ContainsFunc(r.Answers, func(a trust.Answer) bool { return a.Tree == branch })
 		})
 	}
-	switch {
-	case slices.ContainsFunc(record.Abandoned, isOlder):
+	if slices.ContainsFunc(record.Abandoned, isOlder) {
 		return true
-	case record.Rewinds(): // What it keeps was witnessed, but an earlier cut may have left that branch.
-		return slices.ContainsFunc(earlier, func(r *trust.Record) bool { return len(r.Abandoned) > 0 })
 	}
 	return record.Head != floor && (record.Epoch != h.Recovery.Epoch || !h.headIsWitnessed)
 }

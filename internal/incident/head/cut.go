@@ -9,7 +9,6 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive/segment"
-	"meridian.example/cadastre/trust"
 )
 
 // A cut is a head that the trustees name, by size and root, where the rule finds none. It gives up every
@@ -21,22 +20,18 @@ type Cut struct {
 	// Marked says that it keeps every saved update, provided that at most one mirror has lied or lost its disk.
 	// Its end may be a round that was never saved.
 	Marked bool `json:"marked,omitempty"`
-	// RewindsTo, if not 0, is how many entries it keeps, and Point is those with their evidence. The rest of it is blank.
-	RewindsTo uint64             `json:"rewinds_to,omitempty"`
-	Point     *trust.RewindPoint `json:"-"`
 }
 
 // Cuts lists the newest note that the sources hold, and each earlier note, mirror's answer, escrowed
-// note and vouched tree that would do as a cut, shortest first. Any Rewinds come before them.
+// note and vouched tree that would do as a cut, shortest first.
 func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 	ev, err := evidence.withQuorum()
 	if err != nil {
 		return nil
 	}
-	cuts, _ = Rewinds(*ev, pool) // Rival pasts bar no other cut.
 	base := ev.base(pool)
 	if base == nil {
-		return cuts
+		return nil
 	}
 	trees := append(slices.Concat(treesOf(ev.Mirrors), ev.attested()), treeOf(base), ev.Floor)
 	for _, c := range ev.Cosigned {
@@ -44,15 +39,15 @@ func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 			trees = append(trees, c.Note.Tree)
 		}
 	}
-	rewinds, marked := slices.Clone(cuts), false
+	marked := false
 	for _, t := range ev.worthListing(pool, trees, base) {
 		h, err := ev.cutAt(pool, t, base)
-		if err != nil || t == ev.Floor && slices.ContainsFunc(rewinds, func(c Cut) bool { return c.outdoes(h.Tree) }) {
+		if err != nil {
 			continue
 		}
 		// Whatever extends the marked cut keeps as much, and only adds what was not saved.
 		mark := !marked && ev.keepsEverySavedUpdate(pool, h)
-		cuts, marked = append(cuts, Cut{Tree: t, Marked: mark}), marked || mark
+		cuts, marked = append(cuts, Cut{t, mark}), marked || mark
 	}
 	return cuts
 }
@@ -64,7 +59,7 @@ func (ev *Evidence) worthListing(pool *stitch.Pool, trees []checkpoint.Tree, bas
 	for _, t := range slices.Compact(trees) {
 		if t.Size >= base.Size() {
 			listed = append(listed, t)
-		} else if tree := pool.Prove(t.Size, t.Root, stitch.Exhaustive); tree != nil && isEndHeld(pool, tree) {
+		} else if tree := pool.Prove(t.Size, t.Root, stitch.Exhaustive); tree != nil && isEndHeld(tree) {
 			listed = append(listed, t, treeOf(ev.mustKeep(pool, tree, base)))
 		}
 	}
@@ -72,25 +67,12 @@ func (ev *Evidence) worthListing(pool *stitch.Pool, trees []checkpoint.Tree, bas
 	return slices.Compact(listed)
 }
 
-// isEndHeld tells a copy's tree from one that only a receipt's or a record's hashes prove.
-func isEndHeld(pool *stitch.Pool, tree *stitch.Tree) bool {
-	return canRead(tree, (tree.Size()-1)/segment.TileSize*segment.TileSize) || isMostOfEndHeld(pool, tree)
-}
-
-// isMostOfEndHeld reports whether most of a tile's worth of last entries can be read, of those that were not given up.
-// A copy may have lost some, and a receipt has two.
-func isMostOfEndHeld(pool *stitch.Pool, tree *stitch.Tree) bool {
-	reader, tried, held := tree.NewReader(), 0, 0
-	for end := tree.Size(); end > 0 && tried < segment.TileSize; {
-		if hole, isGivenUp := pool.GivenUp.Covering(end - 1); isGivenUp {
-			end = hole.First()
-			continue
-		}
-		if end, tried = end-1, tried+1; reader.Entry(end) != nil {
-			held++
-		}
-	}
-	return held > tried/2
+// isEndHeld tells a copy's tree from one that only a receipt's or a record's hashes prove. The copy may have lost some of its last tile.
+func isEndHeld(tree *stitch.Tree) bool {
+	return canRead(tree, (tree.Size()-1)/segment.TileSize*segment.TileSize) || slices.ContainsFunc(tree.Sources(), func(src stitch.Source) bool {
+		_, isSparse := src.(*stitch.Sparse)
+		return !isSparse && src.Size() >= tree.Size()
+	})
 }
 
 // attested lists the trees that a quorum of witnesses is known to have signed or voted for, though no cosigned note may show it.
@@ -240,11 +222,6 @@ func CutAt(evidence Evidence, pool *stitch.Pool, at checkpoint.Tree) (*Head, err
 		return nil, err
 	}
 	ev, _ := evidence.withQuorum() // Find has counted them.
-	if at.Size == ev.Floor.Size+1 {
-		if tree := pool.Prove(at.Size, at.Root, stitch.Exhaustive); ev.keptSize(tree) > 0 {
-			return ev.rewindAt(pool, tree)
-		}
-	}
 	base := ev.base(pool)
 	if base == nil {
 		return nil, ev.stuck(pool, stitch.Exhaustive)
@@ -287,9 +264,6 @@ func (ev *Evidence) cutAt(pool *stitch.Pool, at checkpoint.Tree, base *stitch.Tr
 	return h, nil
 }
 
-// AsCut returns h as a cut, without the evidence for any rewind.
-func (h *Head) AsCut() Cut { return Cut{Tree: treeOf(h.Tree), RewindsTo: h.RewindsTo} }
-
 // Abandoned lists the trees that the record of a cut names as given up.
 func (h *Head) Abandoned() (trees []checkpoint.Tree) {
 	for _, b := range h.Outside {
@@ -300,23 +274,18 @@ func (h *Head) Abandoned() (trees []checkpoint.Tree) {
 
 // AtRisk returns the indexes at which a cut may lose saved entries. It may be empty. They begin after the newest
 // note that the sources hold, or that each of the given cuts must keep, since a cut may go on along the wrong branch.
-func AtRisk(evidence Evidence, pool *stitch.Pool, cuts ...Cut) stitch.Span {
+func AtRisk(evidence Evidence, pool *stitch.Pool, cuts ...checkpoint.Tree) stitch.Span {
 	ev, err := evidence.withQuorum()
 	if err != nil {
 		return stitch.Span{}
 	}
 	risk := stitch.Span{End: ev.bound()}
-	base := ev.base(pool)
-	if base != nil {
+	if base := ev.base(pool); base != nil {
 		risk.First = base.Size()
-	} else if len(cuts) > 0 {
-		risk.First = cuts[0].RewindsTo
-	}
-	for _, at := range cuts {
-		if at.RewindsTo > 0 {
-			risk.First = min(risk.First, at.RewindsTo)
-		} else if cut := pool.Prove(at.Size, at.Root, stitch.Exhaustive); cut != nil && base != nil {
-			risk.First = min(risk.First, at.Size, ev.mustKeep(pool, cut, base).Size())
+		for _, at := range cuts {
+			if cut := pool.Prove(at.Size, at.Root, stitch.Exhaustive); cut != nil {
+				risk.First = min(risk.First, at.Size, ev.mustKeep(pool, cut, base).Size())
+			}
 		}
 	}
 	for _, c := range ev.Cosigned { // which exceed the bound only if too many witnesses have lied or lost their disks

@@ -64,8 +64,6 @@ type Evidence struct {
 	Escrowed           []Escrowed
 	// Vouched are trees that the witnesses' retained checkpoints show to be witnessed. They bear only on cuts.
 	Vouched []checkpoint.Tree
-	// Earlier are the histories before the floor to which the next record may rewind the log. They too bear only on cuts.
-	Earlier []trust.RewindPoint
 	// Unread names the mirrors whose copies, and so whose notes, were not read.
 	Unread []string
 }
@@ -124,7 +122,7 @@ func (ev *Evidence) prove(pool *stitch.Pool, t checkpoint.Tree, effort stitch.Ef
 }
 
 func (ev *Evidence) extendsFloor(tree *stitch.Tree) bool {
-	return ev.keptSize(tree) == 0 && ev.testimony(tree).ShowsFloor(func(t checkpoint.Tree) bool { return contains(tree, t) })
+	return ev.testimony(tree).ShowsFloor(func(t checkpoint.Tree) bool { return contains(tree, t) })
 }
 
 // testimony returns the evidence as a record with that head would carry it.

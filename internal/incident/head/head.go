@@ -13,8 +13,7 @@
 // their answers as within the head if it can prove that round unsaved (unsaved.go).
 //
 // Where the sources hold no such history, Find says what is lacking (stuck.go). The only
-// other way to a head is a cut, which the trustees name by size and root (cut.go). One kind
-// of cut goes back to a backup from before the latest record (rewind.go).
+// other way to a head is a cut, which the trustees name by size and root (cut.go).
 //
 // The functions here check no signature and talk to nobody. They take evidence that the
 // caller has verified, and a pool of untrusted copies in which to look for the hashes that
@@ -113,8 +112,6 @@ type Head struct {
 	Excluded bool
 	// IsCut says that the rule does not find it, so that it gives up all that is Outside.
 	IsCut bool
-	// RewindsTo, if not 0, is how many entries it keeps. The rest of it is blank.
-	RewindsTo uint64
 	// Branches prove how the longer answers bear on the head, where that matters.
 	Branches []trust.Branch
 	// Unsaved lists the trees outside the head, if a quorum's answers need them and they provably were never saved.
@@ -146,15 +143,13 @@ func (h *Head) LackedNotes() (trees []checkpoint.Tree) {
 // Describe says how the evidence bears on a head that was settled before.
 func Describe(ev Evidence, pool *stitch.Pool, tree *stitch.Tree) *Head {
 	h := ev.place(tree)
-	if h.RewindsTo == 0 { // The answers say nothing of what came before the floor.
-		ev.weigh(h, pool, stitch.Exhaustive)
-	}
+	ev.weigh(h, pool, stitch.Exhaustive)
 	return h
 }
 
 // place sorts the evidence into what a tree, which may be nil, contains and what it does not.
 func (ev *Evidence) place(tree *stitch.Tree) *Head {
-	h := &Head{Tree: tree, RewindsTo: ev.keptSize(tree)}
+	h := &Head{Tree: tree}
 	outside := map[checkpoint.Tree]*Branch{}
 	inside := map[checkpoint.Tree]bool{} // Most answers are the same few trees.
 	branch := func(t checkpoint.Tree) *Branch {

@@ -278,7 +278,7 @@ func TestALaterReceiptDoesNotHideTheCutAtABackupsEnd(t *testing.T) {
 		if h, err := CutAt(listing, pool, backup.tree()); err != nil || !slices.Contains(h.Abandoned(), later.tree()) {
 			t.Errorf("with the backup's note %t, its cut gives %+v, %v", hasNote, h, err)
 		}
-		if risk := AtRisk(*ev, pool, Cut{Tree: backup.tree()}); risk.First > backup.tree().Size {
+		if risk := AtRisk(*ev, pool, backup.tree()); risk.First > backup.tree().Size {
 			t.Errorf("with the backup's note %t, its cut is said to risk only %v", hasNote, risk)
 		}
 		if _, err := CutAt(*ev, pool, backup[:5].tree()); hasNote && err == nil {
@@ -371,5 +371,23 @@ func TestABackupThatLacksAnEntryOfItsLastTileIsStillACut(t *testing.T) {
 	ev.MayGiveUp = true
 	if cuts := Cuts(*ev, stitch.NewPool(t.Context(), disk{damaged}, receiptFor(later))); !slices.Contains(cuts, Cut{Tree: backup.tree()}) {
 		t.Errorf("the cuts are %v, want the backup's among them", cuts)
+	}
+}
+
+func TestKnownIssueAMirrorThatWithholdsTheHashesAroundTheFloorHidesAnEarlierCopy(t *testing.T) {
+	backup := founding.grow("true", 2)
+	floor := backup.grow("true", 6)
+	later := floor.grow("true", 8)
+	ev := evidence().answer(25, later.grow("true", 5)).cosign(later, names(0, 25)).mirrors(later)
+	ev.Floor, ev.MayGiveUp = floor.tree(), true
+	honest := stitch.NewSparse("backup")
+	honest.AddEntries(0, backup...)
+	pool := stitch.NewPool(t.Context(), disk{honest}, receiptFor(later))
+	cuts := Cuts(*ev, pool)
+	if !slices.ContainsFunc(cuts, func(c Cut) bool {
+		tree := pool.Prove(c.Size, c.Root, stitch.Exhaustive)
+		return tree != nil && contains(tree, backup.tree())
+	}) {
+		t.Skipf("known issue: none of the cuts %v keeps the backup", cuts)
 	}
 }

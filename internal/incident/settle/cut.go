@@ -1,8 +1,6 @@
 package settle
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,16 +30,8 @@ func ParseCut(text string) (t checkpoint.Tree, err error) {
 }
 
 // cut gives s the head at CutAt, or a refusal.
-func (q *Search) cut(ctx context.Context, s *Standing) {
+func (q *Search) cut(s *Standing) {
 	at := *q.CutAt
-	if at.Size == q.Chain.Current().Record.Head.Size+1 {
-		rewinds, err := head.Rewinds(q.vouchedEvidence(s), s.Copies.Pool)
-		if i := slices.IndexFunc(rewinds, func(c head.Cut) bool { return c.Tree == at }); i >= 0 {
-			s.Copies = q.openCopies(ctx, s.Heard, patientPass, rewinds[i].Subtrees(s.Copies.Pool))
-		} else if err != nil {
-			q.Log.Printf("WARNING: %v", err)
-		}
-	}
 	h, err := q.cutAt(s, at)
 	if needless, ok := errors.AsType[*head.Needless](err); ok {
 		if s.Head = needless.Head; s.Head.Tree.Contains(at.Size, at.Root) {
@@ -81,22 +71,20 @@ func (q *Search) announceCut(s *Standing) {
 // noteCut says, in a standing whose head is a cut, what may be lost.
 func (q *Search) noteCut(s *Standing) {
 	if len(s.Head.Outside) > 0 {
-		s.Basis, s.atRisk = findings.Ruled, new(head.AtRisk(q.evidence(s), s.Copies.Pool, s.Head.AsCut()))
+		s.Basis, s.atRisk = findings.Ruled, new(head.AtRisk(q.evidence(s), s.Copies.Pool, s.Tree()))
 	}
 }
 
 // CutWarnings is what anybody who takes a cut must be told.
 func (q *Search) CutWarnings(s *Standing) (warnings []string) {
 	ev := q.evidence(s)
-	warnings = append(warnings, fmt.Sprintf("the log is cut at %s, and %s", CutName(s.Tree()), findings.DescribeRisk(head.AtRisk(ev, s.Copies.Pool, s.Head.AsCut()))))
+	warnings = append(warnings, fmt.Sprintf("the log is cut at %s, and %s", CutName(s.Tree()), findings.DescribeRisk(head.AtRisk(ev, s.Copies.Pool, s.Tree()))))
 	for _, t := range s.Head.LackedNotes() {
 		warnings = append(warnings, "the cut gives up "+CutName(t)+", which a quorum of witnesses cosigned")
 	}
 	for _, c := range q.cuts(s) {
 		switch {
-		case c.Point != nil && c.Tree == s.Tree():
-			warnings = append(warnings, "the cut "+describeRewind(c.Point))
-		case s.Head.Tree.Contains(c.History().Size, c.History().Root):
+		case s.Head.Tree.Contains(c.Size, c.Root):
 		case c.Marked:
 			warnings = append(warnings, "another cut, at "+CutName(c.Tree)+", keeps every saved update unless two mirrors have failed, and this one may not")
 		default:
@@ -120,58 +108,31 @@ func (q *Search) unaskedReplicas() []string {
 
 // offerCuts adds the last resort to a refusal.
 func (q *Search) offerCuts(r *findings.Refusal, s *Standing) {
-	ev, pool := q.vouchedEvidence(s), s.Copies.Pool
-	if _, err := head.Rewinds(ev, pool); err != nil {
-		r.WayOn += fmt.Sprintf("More witnesses have lied than the trust file tolerates: %v. ", err)
-	}
-	if r.Cuts = head.Cuts(ev, pool); len(r.Cuts) == 0 {
+	ev := q.evidence(s)
+	if r.Cuts = q.cuts(s); len(r.Cuts) == 0 {
 		return
 	}
+	var trees []checkpoint.Tree
 	var all []string
 	for _, c := range r.Cuts {
 		name := CutName(c.Tree)
 		if c.Marked {
 			name += " (marked: it keeps every saved update, unless two mirrors have lied or lost their disks)"
 		}
-		if c.Point != nil {
-			name += " (it " + describeRewind(c.Point) + ")"
+		if lost := endingInHoles(r.Cuts, s.Copies.Pool.Prove(c.Size, c.Root, stitch.Exhaustive), s.Copies.Pool); len(lost) > 0 {
+			name += fmt.Sprintf(" (it also loses earlier entries, which the cut at %d keeps)", lost[len(lost)-1].Size)
 		}
-		kept := c.History()
-		if lost := endingInHoles(r.Cuts, pool.Prove(kept.Size, kept.Root, stitch.Exhaustive), pool); len(lost) > 0 {
-			name += fmt.Sprintf(" (it also loses earlier entries, which the cut %s keeps)", shortName(longest(lost)))
-		}
-		all = append(all, name)
+		trees, all = append(trees, c.Tree), append(all, name)
 	}
-	r.AtRisk = new(head.AtRisk(ev, pool, r.Cuts...))
+	r.AtRisk = new(head.AtRisk(ev, s.Copies.Pool, trees...))
 	r.WayOn += fmt.Sprintf("Only if all that fails, the trustees may cut the log: run again with --cut-at SIZE:ROOT, which each of them types too. "+
 		"No cut is safe: %s. The sources hold these: %s.", findings.DescribeRisk(*r.AtRisk), strings.Join(all, ", "))
-}
-
-func describeRewind(p *trust.RewindPoint) string {
-	text := fmt.Sprintf("rewinds the log: it keeps the first %d entries, on the word of %s, and gives up the rest", p.Size, p.Word())
-	if !p.Travels() {
-		text += "; each trustee must sign by `trustee check`, since the draft cannot carry that word"
-	}
-	return text
-}
-
-// shortName tells a cut from the others in a list. All rewinds have one size.
-func shortName(c head.Cut) string {
-	if c.RewindsTo > 0 {
-		return fmt.Sprintf("that rewinds to %d", c.RewindsTo)
-	}
-	return fmt.Sprintf("at %d", c.Size)
-}
-
-// longest returns the cut that keeps most.
-func longest(cuts []head.Cut) head.Cut {
-	return slices.MaxFunc(cuts, func(a, b head.Cut) int { return cmp.Compare(a.History().Size, b.History().Size) })
 }
 
 // endingInHoles returns those of the cuts that end among entries which a tree, which may be nil, lacks.
 func endingInHoles(cuts []head.Cut, tree *stitch.Tree, pool *stitch.Pool) []head.Cut {
 	return slices.DeleteFunc(slices.Clone(cuts), func(c head.Cut) bool {
-		shorter := pool.Prove(c.History().Size, c.History().Root, stitch.Exhaustive)
+		shorter := pool.Prove(c.Size, c.Root, stitch.Exhaustive)
 		return shorter == nil || tree == nil || !head.EndsInHole(shorter, tree)
 	})
 }

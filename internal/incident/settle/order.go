@@ -83,10 +83,10 @@ func (q *Search) unrelievedMirrors(heard cosigners.Heard) []trust.Cosigner {
 }
 
 // openCopies opens a pass's locations. It comes after the cosigners have spoken, so that live copies cover their word.
-func (q *Search) openCopies(ctx context.Context, heard cosigners.Heard, p pass, rewound []merkle.Subtree) *provenlog.Copies {
+func (q *Search) openCopies(ctx context.Context, heard cosigners.Heard, p pass) *provenlog.Copies {
 	locations, silent := q.locations(heard, p)
 	sources := q.Sources
-	sources.Locations, sources.Patient, sources.Rewound = locations, p.patient, rewound
+	sources.Locations, sources.Patient = locations, p.patient
 	if q.Dir != "" && sources.OwnCopy == "" {
 		sources.OwnCopy = filepath.Join(q.Dir, workdir.CopyDir)
 	}
@@ -142,7 +142,7 @@ func (q *Search) AwaitSlowSources(ctx context.Context, s *Standing) bool {
 		return false
 	}
 	q.Log.Printf("something is in none of the sources that answered promptly: waiting for the others")
-	copies := q.openCopies(ctx, s.Heard, patientPass, s.Copies.Given.Rewound)
+	copies := q.openCopies(ctx, s.Heard, patientPass)
 	if len(copies.Unopened) >= len(s.Copies.Unopened) {
 		return false
 	}
@@ -175,7 +175,7 @@ func (q *Search) ReopenAfterOutage(ctx context.Context, s *Standing, holes merkl
 	// The first may be lost for good, and an outage takes all that was still to be read.
 	wanted := slices.Compact([]uint64{unread[0].First / stitch.ChunkSize, (unread[len(unread)-1].End - 1) / stitch.ChunkSize})
 	for began, isFirst := time.Now(), true; ; isFirst = false {
-		copies := q.openCopies(ctx, s.Heard, pass{patient: s.Copies.Given.Patient}, s.Copies.Given.Rewound)
+		copies := q.openCopies(ctx, s.Heard, pass{patient: s.Copies.Given.Patient})
 		if tree := copies.Pool.Prove(s.Head.Tree.Size(), s.Head.Tree.Root(), stitch.Quick); tree != nil {
 			if src := nodeThatGives(copies, tree, wanted); src != nil {
 				q.Log.Printf("%s now gives entries that no source gave before: going over the log again", src.Name())

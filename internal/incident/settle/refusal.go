@@ -120,12 +120,8 @@ func (q *Search) explainStuck(r *findings.Refusal, stuck *head.Stuck, s *Standin
 	}
 	r.WayOn += copies
 	if stuck.Missing != nil && *stuck.Missing == e.Record.Head {
-		const haveThem = "A receipt from after the latest record has them, and so has its --certificate if it is a recovery's. Also, " + findUnopenedHead + "."
-		if rewinds, err := head.Rewinds(q.vouchedEvidence(s), s.Copies.Pool); len(rewinds) == 0 && err == nil {
-			r.WayOn += "No cut helps without those hashes. " + haveThem
-			return
-		}
-		r.WayOn += "No cut keeps the record's head without those hashes. " + haveThem + " "
+		r.WayOn += "No cut helps without those hashes. A receipt from after the latest record has them, and so has its --certificate if it is a recovery's. Also, " + findUnopenedHead + "."
+		return
 	}
 	q.excuseMirrors(s)
 	q.noteCutShort(s)
@@ -191,7 +187,7 @@ func (q *Search) refuseHoles(s *Standing, holes merkle.Holes, givenUp findings.G
 		if slices.ContainsFunc(missing, func(m stitch.Span) bool { return m.First < src.Size() && src.Size() < m.End }) {
 			refusal.Reason += fmt.Sprintf("; but %s ends among them, and may hold some that cannot be proven under this head", src.Name())
 			if cuts := endingInHoles(q.cuts(s), s.Head.Tree, s.Copies.Pool); len(cuts) > 0 {
-				refusal.Reason += fmt.Sprintf("; --cut-at %s keeps those, and loses all that follows them", CutName(longest(cuts).Tree))
+				refusal.Reason += fmt.Sprintf("; --cut-at %s keeps those, and loses all that follows them", CutName(cuts[len(cuts)-1].Tree))
 				refusal.Cuts, refusal.WayOn = cuts, "Giving these entries up loses that copy's too, so have the trustees weigh that against the cut. "+refusal.WayOn
 			}
 			break

@@ -65,7 +65,7 @@ func (q *Search) Settle(ctx context.Context, hear func(all bool) cosigners.Heard
 		err = q.awaitMirrors(ctx, s, err)
 	}
 	if q.CutAt != nil {
-		q.cut(ctx, s)
+		q.cut(s)
 	} else if err != nil {
 		q.refuse(s, err)
 	}
@@ -99,7 +99,7 @@ func (q *Search) awaitMirrors(ctx context.Context, s *Standing, err error) error
 
 // findHead opens the sources afresh, and looks in them for the head of what s has heard.
 func (q *Search) findHead(ctx context.Context, s *Standing, p pass) (err error) {
-	s.Copies, s.retained = q.openCopies(ctx, s.Heard, p, nil), q.retainedBy(ctx, s.Heard)
+	s.Copies, s.retained = q.openCopies(ctx, s.Heard, p), q.retainedBy(ctx, s.Heard)
 	s.Head, err = head.Find(q.evidence(s), s.Copies.Pool, p.effort)
 	return err
 }
@@ -126,7 +126,7 @@ func (q *Search) pin(ctx context.Context, heard cosigners.Heard, record *trust.R
 	s := &Standing{Basis: findings.Fenced, Heard: heard, pinned: record, retained: q.retainedBy(ctx, heard)}
 	var tree *stitch.Tree
 	for _, p := range tries {
-		s.Copies = q.openCopies(ctx, heard, p, q.subtreesOfRewind(record))
+		s.Copies = q.openCopies(ctx, heard, p)
 		if tree = s.Copies.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive); tree != nil {
 			break
 		}
@@ -171,6 +171,6 @@ func (q *Search) Snapshots(heard cosigners.Heard, head *stitch.Tree) *snapshots.
 
 // HoldsVerdicts reports whether a source has the list of what the latest recovery quarantined.
 func (q *Search) HoldsVerdicts(ctx context.Context) bool {
-	copies := q.openCopies(ctx, q.AskLive(ctx)(false), patientPass, nil)
+	copies := q.openCopies(ctx, q.AskLive(ctx)(false), patientPass)
 	return copies.HoldsQuarantine(ctx, q.Chain.Records(0), q.Dir)
 }

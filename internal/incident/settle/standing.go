@@ -96,10 +96,6 @@ func (s *Standing) Note(f *findings.Findings, e *trust.Epoch) {
 // Prove gives a record with this head the proofs that trustees and the certificate need.
 // It keeps those that the record came with, which the sources here may lack.
 func (s *Standing) Prove(fenced *trust.Epoch, record *trust.Record) {
-	if record.Rewinds() {
-		s.proveRewind(fenced, record)
-		return
-	}
 	others := slices.DeleteFunc(slices.Clone(record.Branches), func(b trust.Branch) bool {
 		return slices.ContainsFunc(s.Head.Branches, func(own trust.Branch) bool { return own.Tree == b.Tree })
 	})

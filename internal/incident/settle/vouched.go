@@ -38,19 +38,18 @@ func (q *Search) retainedBy(ctx context.Context, heard cosigners.Heard) retained
 // cuts lists those that the trustees could name.
 func (q *Search) cuts(s *Standing) []head.Cut { return head.Cuts(q.vouchedEvidence(s), s.Copies.Pool) }
 
-// cutAt is head.CutAt. It waits for the witnesses' retained checkpoints only if the cut may need them.
+// cutAt is head.CutAt. It waits for the witnesses' retained checkpoints only if the cut needs them.
 func (q *Search) cutAt(s *Standing, at checkpoint.Tree) (*head.Head, error) {
 	h, err := head.CutAt(q.evidence(s), s.Copies.Pool, at)
-	if errors.Is(err, head.ErrUnwitnessed) || errors.Is(err, head.ErrNoSuchRewind) {
+	if errors.Is(err, head.ErrUnwitnessed) {
 		return head.CutAt(q.vouchedEvidence(s), s.Copies.Pool, at)
 	}
 	return h, err
 }
 
-// vouchedEvidence adds to the evidence, for each source, the longest part that the witnesses vouch for. It also adds the points for a rewind.
+// vouchedEvidence adds to the evidence, for each source, the longest part that the witnesses vouch for.
 func (q *Search) vouchedEvidence(s *Standing) head.Evidence {
 	ev := q.evidence(s)
-	ev.Earlier = q.earlierPoints(s)
 	enough := ev.Quorum
 	if ev.Escrow { // an honest witness cosigns only what a quorum has voted for
 		enough = ev.Credible
@@ -77,11 +76,16 @@ func vouchedIn(pool *stitch.Pool, source int, size uint64, witnesses iter.Seq[[]
 	if len(lasts) < enough {
 		return checkpoint.Tree{}, isFinal
 	}
-	vouches := newVouching(pool)
+	proven := map[checkpoint.Tree]*stitch.Tree{}
+	for _, last := range slices.Compact(slices.Clone(lasts)) {
+		proven[last] = pool.Prove(last.Size, last.Root, stitch.Quick)
+	}
+	// A source's stored hashes may be false, and so agree with a branch and with a longer checkpoint that lacks it.
 	for _, tree := range slices.Compact(lasts[enough-1:]) {
 		vouching := 0
 		for _, rows := range agreed {
-			if vouches(rows, tree) {
+			last := proven[rows[len(rows)-1].Tree]
+			if last != nil && last.Contains(tree.Size, tree.Root) || slices.ContainsFunc(rows, func(r clock.Row) bool { return r.Tree == tree }) {
 				vouching++
 			}
 		}
@@ -91,19 +95,6 @@ func vouchedIn(pool *stitch.Pool, source int, size uint64, witnesses iter.Seq[[]
 		isFinal = outstanding == 0
 	}
 	return checkpoint.Tree{}, isFinal
-}
-
-// newVouching returns a function that reports whether a tree is among a witness's rows, or is proven to lie in the last.
-// A source's stored hashes may be false, and so agree with a branch and with a longer checkpoint that lacks it.
-func newVouching(pool *stitch.Pool) func([]clock.Row, checkpoint.Tree) bool {
-	proven := map[checkpoint.Tree]*stitch.Tree{}
-	return func(rows []clock.Row, tree checkpoint.Tree) bool {
-		last := rows[len(rows)-1].Tree
-		if _, tried := proven[last]; !tried {
-			proven[last] = pool.Prove(last.Size, last.Root, stitch.Quick)
-		}
-		return proven[last] != nil && proven[last].Contains(tree.Size, tree.Root) || slices.ContainsFunc(rows, func(r clock.Row) bool { return r.Tree == tree })
-	}
 }
 
 // mayVouchForMore reports whether some outstanding witnesses could lengthen what enough of them agree with. agreed is longest first.
@@ -117,18 +108,6 @@ func mayVouchForMore(agreed []checkpoint.Tree, enough, outstanding int) bool {
 // lastAgreed returns each witness's rows up to the last that a source claims to agree with, and the trees
 // of those last rows, longest first. Witnesses need not retain the same ones.
 func lastAgreed(pool *stitch.Pool, source int, size uint64, witnesses iter.Seq[[]clock.Row]) (agreed [][]clock.Row, last []checkpoint.Tree) {
-	upToLastAgreed := agreementWith(pool, source, size)
-	for rows := range witnesses {
-		if rows = upToLastAgreed(rows); len(rows) > 0 {
-			agreed, last = append(agreed, rows), append(last, rows[len(rows)-1].Tree)
-		}
-	}
-	slices.SortFunc(last, func(a, b checkpoint.Tree) int { return cmp.Compare(b.Size, a.Size) })
-	return agreed, last
-}
-
-// agreementWith returns a function that cuts a witness's rows off after the last that a source claims to agree with.
-func agreementWith(pool *stitch.Pool, source int, size uint64) func([]clock.Row) []clock.Row {
 	probed := map[checkpoint.Tree]bool{}
 	agrees := func(r clock.Row) bool {
 		if _, done := probed[r.Tree]; !done {
@@ -137,12 +116,16 @@ func agreementWith(pool *stitch.Pool, source int, size uint64) func([]clock.Row)
 		}
 		return probed[r.Tree]
 	}
-	return func(rows []clock.Row) []clock.Row {
+	for rows := range witnesses {
 		n := sort.Search(len(rows), func(i int) bool { return rows[i].Tree.Size > size })
 		// Damage in the middle of a source could mislead a bisection, so its end is tried first.
 		if n > 0 && !agrees(rows[n-1]) {
 			n = sort.Search(n, func(i int) bool { return !agrees(rows[i]) })
 		}
-		return rows[:n]
+		if n > 0 {
+			agreed, last = append(agreed, rows[:n]), append(last, rows[n-1].Tree)
+		}
 	}
+	slices.SortFunc(last, func(a, b checkpoint.Tree) int { return cmp.Compare(b.Size, a.Size) })
+	return agreed, last
 }

@@ -20,8 +20,6 @@ type Pool struct {
 	Rescue func(s Span, want Hash) [][]byte
 	// GivenUp, if set by then, is what earlier recoveries gave up. A copy that lacks only that is whole.
 	GivenUp merkle.Holes
-	// Blanks, if set by then, are the subtrees that a rewind has made blank, or is about to.
-	Blanks merkle.Holes
 	// Sound, if set by then, reports whether an entry looks unaltered. It only steers the search.
 	Sound func(entry []byte) bool
 	// Proven, if set by then, is shown each chunk that a reader has read, before the reader's caller.

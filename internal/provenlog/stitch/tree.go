@@ -144,31 +144,7 @@ func (t *Tree) RootAt(size uint64) (Hash, bool) {
 	if size == 0 {
 		return emptyRoot, true
 	}
-	// Between two blanks there is a root, but the log never had it.
-	if size < t.size && t.IsBlank(size-1) && t.IsBlank(size) {
-		return Hash{}, false
-	}
 	return t.Node(Span{0, size})
-}
-
-// IsBlank reports whether an entry lies in one of the pool's Blanks, and this tree has that blank.
-func (t *Tree) IsBlank(index uint64) bool {
-	blank, ok := t.pool.Blanks.Covering(index)
-	if !ok {
-		return false
-	}
-	h, _ := t.Node(SpanOf(blank))
-	return h == blank.Hash
-}
-
-// BlanksFrom returns the first entry of the blanks with which the tree ends, or its size if it ends with none.
-func (t *Tree) BlanksFrom() uint64 {
-	size := t.size
-	for size > 0 && t.IsBlank(size-1) {
-		blank, _ := t.pool.Blanks.Covering(size - 1)
-		size = blank.First()
-	}
-	return size
 }
 
 // Contains reports whether the tree is proven to extend the given one.

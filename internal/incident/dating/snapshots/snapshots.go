@@ -307,17 +307,6 @@ func (s *Set) withEarlier(ctx context.Context, w trust.Cosigner, kept []clock.Ro
 // Rows yields the rows of each witness that has shown any, with their roots and on every branch.
 func (s *Set) Rows() iter.Seq[[]clock.Row] {
 	return func(yield func([]clock.Row) bool) {
-		for _, rows := range s.ByWitness() {
-			if !yield(rows) {
-				return
-			}
-		}
-	}
-}
-
-// ByWitness is Rows, each with the witness that signed them.
-func (s *Set) ByWitness() iter.Seq2[trust.Cosigner, []clock.Row] {
-	return func(yield func(trust.Cosigner, []clock.Row) bool) {
 		for _, w := range s.witnesses {
 			s.mu.Lock()
 			rows := w.rows
@@ -325,7 +314,7 @@ func (s *Set) ByWitness() iter.Seq2[trust.Cosigner, []clock.Row] {
 			if rows == nil {
 				rows, _ = s.read(w.from)
 			}
-			if len(rows) > 0 && !yield(w.from, rows) {
+			if len(rows) > 0 && !yield(rows) {
 				return
 			}
 		}
