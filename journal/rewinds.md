@@ -1,6 +1,8 @@
 # Rewinds: recovering from a backup that is older than the latest record
 
-**This rule was reverted before any release.** It is 50a96b5d, with the parts of a2cda3d1, 39cee840, cd984492, aaa66050 and 6604907b that served it. [Why](#why-it-was-reverted) is at the end.
+**The first rule, which the next sections describe, was reverted before any release.** It is 50a96b5d, with the parts of a2cda3d1, 39cee840, cd984492, aaa66050 and 6604907b that served it. After [why](#why-it-was-reverted) comes [the second rule](#the-second-rule).
+
+Neither of the two rules was released. The first is 50a96b5d, which a6875245 reverts. The second is 13c1e102, f40802ba and 36ec6f13, which 61b8e7c5 reverts.
 
 ## The problem
 
@@ -61,3 +63,36 @@ A model acting as tester broke it in six ways. Three were faults of the rule, wh
 | `rewind-blank-over-an-old-hole-stops-watches` | A watch took an earlier hole's hash for a blank's. |
 
 The wrong guess was that one honest signer in office puts a note in the next record's head.
+
+## The second rule
+
+The blanks stay, and the rule, which is in the specification of 36ec6f13, is in two parts. The form is for every reader, and needs only signed lines and one proof. The evidence is for trustees, so it can gain kinds later without a new format.
+
+The missing fact was *when* a witness signed. A signature has no date that can be believed, but the record that closed the epoch has one: a witness that answered there signed nothing later.
+
+| Evidence | Verdict |
+|---|---|
+| A quorum's note, with more than *f* signers in office | The first rule. Those who missed the fence sign forks. |
+| A tree that more than *f* present witnesses retain, as the tester proposed | Unsound in the same way: up to 15 honest ones of 40 may retain the fork. |
+| Either, from witnesses whose answer is the closing record's head | Sound, and taken. Alone it fails when the fence came in mid-round, since few answers are then the head. |
+| Also shorter answers, less as many as could be outside the head | Taken, for records of version 2 or later. Earlier trustees may have seen no proofs. |
+| A vouched base | Not built. Offline trustees do not check that a listed base lies in a cut's head, and its description is lost with the mirrors. The witnesses' checkpoints cover the tester's case. |
+| Signed pages of retained checkpoints in the draft | Not built. Until it is, an offline key cannot sign a rewind that rests on those, so a shorter one with a note stays on offer. |
+
+Retained checkpoints name their epoch only by number, and an honest witness may have cosigned a rival record's opening. So such a tree must hold the record itself.
+
+The first rule took the longest copy and stopped, by a guess at which copies are real. Now every copy is offered unless a longer history is proven to contain it. A hostile source can add to that list, and take nothing from it.
+The cut at the bare record's head is left off the list only if it has no entry past the rewind's. Listing it always made the first tester's script empty the registry again.
+A fork with no evidence blocks nothing, since retired keys could otherwise stop every rewind.
+
+**What it costs.** An epoch that ended in a cut gives no rewind into itself, since its witnesses' answers are outside the head. Nor does one whose answering witnesses have mostly left. A witness that loses its disk and then signs in a closed epoch counts among the *f*.
+
+**Numbers.** `TestNoForkOfAClosedEpochIsAPoint` draws 60 closings at 25 of 40, with 9 liars, up to 11 retired keys and up to 15 unheard witnesses.
+
+## Why the second was reverted too
+
+Another tester found no fault in its signed form, and it held with 40 witnesses under load, with 0.17.0's nodes, and with erasures inside blanks. But [its evidence](bugs/rewind2-wiped-witnesses-add-up-across-epochs.md) needs at most *f* failed witnesses over all epochs since the backup, and the threat model allows *f* in each.
+To state that as an assumption would have been a weaker promise, and a certified fork is worse than a lost backup, of which the trustees are at least told.
+
+Both rules failed for one reason: a witness's signature has no date, and never expires. The next attempt should count none. What a trustee may believe is what trustees signed: a record's head, a vouched base, or hashes of the past that a record commits to.
+The first two need only the form of 13c1e102. The third needs a new version of the record, and helps no registry until it has written one.

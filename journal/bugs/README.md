@@ -8,6 +8,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [256-checkpoints-still-force-a-round](256-checkpoints-still-force-a-round.md) | After 256 checkpoints, a round that no witness signed was again the only choice |
 | [a-notices-draft-is-said-to-have-chosen-none](a-notices-draft-is-said-to-have-chosen-none.md) | A notice's draft of a sale was said to have chosen to drop no assignment |
 | [a-numeric-handle-is-taken-for-an-as-number](a-numeric-handle-is-taken-for-an-as-number.md) | A numeric handle was taken for an AS number in silence |
+| [a-pooled-coder-leaves-its-bubble](a-pooled-coder-leaves-its-bubble.md) | A test's simulated clock crashed the tests after it |
 | [a-roll-waits-twice-for-frozen-cosigners](a-roll-waits-twice-for-frozen-cosigners.md) | A recovery waited twice for frozen cosigners before its fence |
 | [a-slow-watch-fetches-its-chunks-twice](a-slow-watch-fetches-its-chunks-twice.md) | A watch on a slow link fetched much of the log twice |
 | [a-starved-node-fails-the-test-of-faulty-ones](a-starved-node-fails-the-test-of-faulty-ones.md) | The test of faulty nodes failed on a starved machine |
@@ -616,6 +617,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [lead-history-misses-a-fork](lead-history-misses-a-fork.md) | `history` took a fork of the same size for a bad proof |
 | [lead-new-registry-loses-its-bases](lead-new-registry-loses-its-bases.md) | A new registry lost its bases at its first recovery if four witnesses were down |
 | [lead-one-bit-in-a-backups-tail-forces-a-cut](lead-one-bit-in-a-backups-tail-forces-a-cut.md) | One flipped bit in a backup's tail forced a cut |
+| [lead-opening-is-one-part-longer](lead-opening-is-one-part-longer.md) | A witness could refuse the true opening of an outdated epoch |
 | [lead-pack-not-read-past-damage](lead-pack-not-read-past-damage.md) | Damage hid every later document of a pack, and the node then deleted them |
 | [lead-recover-replaces-a-foundings-seed](lead-recover-replaces-a-foundings-seed.md) | `recover --dir` replaced a founding's seed |
 | [lead-replace-keeps-a-forged-claim](lead-replace-keeps-a-forged-claim.md) | After `contact replace`, a theft by the removed key was classed as dependent |
@@ -1154,6 +1156,16 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [returned-mirror-leaves-the-draft](returned-mirror-leaves-the-draft.md) | A draft that dropped a saved sale was signed though its mirror was back |
 | [reused-numeric-id-leads-to-a-departed-holder](reused-numeric-id-leads-to-a-departed-holder.md) | A reused numeric id led to a departed holder, or to no holder |
 | [review-list-and-upkeep-documents](review-list-and-upkeep-documents.md) | The review list drops older actions, and an upkeep keeps no documents |
+| [rewind-blank-over-an-old-hole-stops-watches](rewind-blank-over-an-old-hole-stops-watches.md) | A blank over an earlier hole stopped every watch from 0 |
+| [rewind-drops-a-trustees-vouched-copy](rewind-drops-a-trustees-vouched-copy.md) | A copy with no cosigned note gave no rewind |
+| [rewind-lying-mirror-replaces-the-backups-cut](rewind-lying-mirror-replaces-the-backups-cut.md) | A mirror that served junk hid the rewind |
+| [rewind-notices-do-not-verify](rewind-notices-do-not-verify.md) | No notice of a rewind verified |
+| [rewind-retired-witness-gets-a-fork-certified](rewind-retired-witness-gets-a-fork-certified.md) | A retired witness's key got a fork certified by a rewind |
+| [rewind-sign-takes-entries-for-blanks](rewind-sign-takes-entries-for-blanks.md) | `trustee sign` took entries for a rewind's blanks |
+| [rewind2-earlier-blanks-make-a-false-rival](rewind2-earlier-blanks-make-a-false-rival.md) | After one rewind, a sound backup was called a rival |
+| [rewind2-largest-rewind-keeps-less-than-the-backup](rewind2-largest-rewind-keeps-less-than-the-backup.md) | The largest rewind kept less than the backup's |
+| [rewind2-old-audit-blames-an-honest-upkeep](rewind2-old-audit-blames-an-honest-upkeep.md) | After a rewind, earlier releases' audits blamed an honest upkeep |
+| [rewind2-wiped-witnesses-add-up-across-epochs](rewind2-wiped-witnesses-add-up-across-epochs.md) | Witnesses that lost their disks in different epochs got a fork certified |
 | [rival-deletes-a-listed-record](rival-deletes-a-listed-record.md) | A pruning sync deleted a listed record that the older of two late creations had saved |
 | [rival-recovery-drops-what-an-upkeep-saved](rival-recovery-drops-what-an-upkeep-saved.md) | The way past two records dropped a change that an upkeep's opening had saved |
 | [roster-counts-one-member-twice](roster-counts-one-member-twice.md) | A roster could count one key or one server as two members |
@@ -1207,6 +1219,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [rulings2-stretch-keeps-a-lapsed-sale](rulings2-stretch-keeps-a-lapsed-sale.md) | A lapsed sale in a voided stretch was certified |
 | [rulings2-theft-dated-back-by-time-is-forgotten](rulings2-theft-dated-back-by-time-is-forgotten.md) | A certified theft that was dated back by a time was forgotten |
 | [rulings2-withdrawal-lets-a-dispute-move-a-start-back](rulings2-withdrawal-lets-a-dispute-move-a-start-back.md) | After a withdrawal, a dispute moved a postponed start back |
+| [rulings3-notice-offers-a-withdrawn-sale-as-dependent](rulings3-notice-offers-a-withdrawn-sale-as-dependent.md) | A notice offered a withdrawn sale whose verdict was `dependent` |
 | [runbook-documents-at-an-old-replicas-url-are-not-handed-on](runbook-documents-at-an-old-replicas-url-are-not-handed-on.md) | Documents that only an old replica served reached no new node |
 | [runbook-interrupted-recovery-drops-late-documents](runbook-interrupted-recovery-drops-late-documents.md) | An interrupted recovery counted a late backup's documents, and handed none on |
 | [runbook-late-source-hides-entries-that-no-node-has](runbook-late-source-hides-entries-that-no-node-has.md) | A late backup hid that no node had some entries |

@@ -248,7 +248,10 @@ func (g *Gate) mayOpenWith(t checkpoint.Tree) bool {
 	case r.Kind == trust.Founding: // Its import may be of any size.
 		return !g.splitAtStart && cmp.Or(g.heldAtStart, t) == t
 	}
-	return t.Size <= openingSize(r)
+	// The log may have the record with more signatures than this copy, and so in one part more.
+	signed := *r
+	signed.Signatures = make(trust.Approvals, max(len(r.Signatures), len(g.Chain.Epoch(r.Epoch-1).Config.Trustees)))
+	return t.Size <= openingSize(&signed)
 }
 
 // openingSize is that of the log once an epoch has started, with its record and a seal.

@@ -4,8 +4,10 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	tt "meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -113,6 +115,26 @@ func TestLiarsAndAWipedWitnessGetNoNewTreeCosignedInAnOutdatedEpoch(t *testing.T
 		}
 		if !cosigns(e.Record.Head, nil, opening) || !cosigns(e.Record.Head, heard(0, 3), opening) {
 			t.Errorf("epoch %d cannot open", e.Number)
+		}
+	}
+}
+
+func TestAWitnessTakesAnOpeningWhoseRecordHasMoreSignaturesThanItsCopy(t *testing.T) {
+	founded := tt.Found(t, tt.Founding(4, 3, 3))
+	first := founded.Current()
+	r := tt.Recovery(first, log.Tree(3))
+	void := rules.Void{Index: 1}
+	for parts := func() int { return len(entry.EpochParts(tt.Approve(r).Marshal())) }; parts() == 1; r.Signatures = nil {
+		r.Ruling.Void = append(r.Ruling.Void, void)
+	}
+	r.Ruling.Void, r.Signatures = r.Ruling.Void[1:], nil // It now just fits in one part, with a bare quorum's signatures.
+	chain := tt.Extend(t, founded, r)
+	g := gate.New(first.Config.Witnesses.Members[0].Key, chain)
+	g.Last = r.Head
+	g.Open(gate.Survey{}.Floor(chain.Current()))
+	for size, want := range map[uint64]bool{6: true, 7: false} {
+		if err := g.CheckGrowth(tt.Sign(chain.Current(), log.Tree(size)).Checkpoint); (err == nil) != want {
+			t.Errorf("an opening of %d entries: %v", size, err)
 		}
 	}
 }
