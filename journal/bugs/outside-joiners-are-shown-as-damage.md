@@ -10,4 +10,4 @@
 
 **Test.** `TestTextKeepsSpellingAndSpellsOutWhatIsNotDrawn` and `TestAPersianWordKeepsItsJoiner`.
 
-**Still open.** WHOIS shows U+FFFD there. Its text is what a proof covers, so a change needs a new version of the wording. `TestKnownIssueWhoisKeepsAPersianWordsJoiner` shows it.
+**WHOIS** was fixed later, in wording 14, since a proof covers its text. No fix had caused that half. It keeps the same joiners, and still shows U+FFFD for the rest: `TestWhoisKeepsAJoinerOnlyWhereItIsSpelling`.

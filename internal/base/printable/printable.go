@@ -15,7 +15,7 @@ func Text(text string) string {
 	var b strings.Builder
 	var last rune
 	for _, r := range text {
-		if unicode.IsGraphic(r) || (r == nonJoiner || r == joiner) && takesJoiner(last) {
+		if Shows(last, r) {
 			b.WriteRune(r)
 		} else {
 			fmt.Fprintf(&b, "[U+%04X]", r)
@@ -23,6 +23,11 @@ func Text(text string) string {
 		last = r
 	}
 	return b.String()
+}
+
+// Shows reports whether r may stay as it is after last.
+func Shows(last, r rune) bool {
+	return unicode.IsGraphic(r) || (r == nonJoiner || r == joiner) && takesJoiner(last)
 }
 
 // takesJoiner reports whether a joiner after r is spelling, as in Persian, Indic scripts and emoji. Elsewhere it would only make two names look alike.

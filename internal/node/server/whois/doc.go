@@ -31,6 +31,7 @@
 // ask for a smaller range.
 //
 // Every line of a value has its attribute's name, lines are broken at 1,024 bytes, and characters that are not
-// printable become U+FFFD. A holder's own `org`, `source` or class-named field is shown as a `remarks` line. An
+// printable become U+FFFD, but for a joiner that spelling needs.
+// A holder's own `org`, `source` or class-named field is shown as a `remarks` line. An
 // imported object keeps its `source`, as in an export. Other objects have the registry's.
 package whois

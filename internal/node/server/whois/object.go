@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/printable"
 	"meridian.example/cadastre/internal/node/server/reading"
 	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/rpsl"
@@ -204,8 +205,10 @@ func filtered(name, value string) bool {
 // fit replaces whatever could steer a terminal or pass for a line's end, and
 // breaks lines that are too long.
 func fit(value string) string {
+	var last rune
 	value = strings.Map(func(r rune) rune {
-		if r == '\n' || unicode.IsGraphic(r) {
+		stays := r == '\n' || printable.Shows(last, r)
+		if last = r; stays {
 			return r
 		}
 		return unicode.ReplacementChar
