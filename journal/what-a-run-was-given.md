@@ -23,7 +23,7 @@ Files of one class and source are instead put in the order of their dates. If no
 
 Earlier registries have kept no flags, so the count of fields stays for them. It also still asks before a field that is new to the registry. For sources they go by whether the run would end something, until a run has kept the names.
 
-Dates and sources are written only by a run that changes something. Otherwise a registry's own export, whose header has today's date, would call for a change, and make yesterday's dump look old. So a file that was never followed, and is dated between the last change and the last run, passes.
+Dates and sources are written only by a run that changes something, names a new source, or is told to follow another number of files. Otherwise a registry's own export, whose header has today's date, would call for a change, and make yesterday's dump look old. So a file that was never followed, and is dated between the last change and the last run, passes.
 
 ## The test of the class
 

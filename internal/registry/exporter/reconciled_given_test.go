@@ -3,6 +3,7 @@ package exporter
 import (
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -231,5 +232,114 @@ func TestANewFileHidesNoStaleOneOfItsClass(t *testing.T) {
 func TestKnownIssueAStaleFilePassesForAnotherOfItsDate(t *testing.T) {
 	if foundBy(t, twoRouteFiles(2022, 2020)).run(twoRouteFiles(2020, 2023), reconcile.LossLarge) == nil {
 		t.Skipf("known issue: a stale file is taken for the last one of another file of its class and source, if their dates are the same")
+	}
+}
+
+// routesUntil returns a dump that has a quiet route, and one from each of some years, whose origin is that number.
+func routesUntil(years ...int) string {
+	dump := "route: 10.0.9.0/24\norigin: AS9\nchanged: 20100101\n\n"
+	for _, year := range years {
+		dump += fmt.Sprintf("route: 10.0.1.0/24\norigin: AS%d\nchanged: %[1]d0101\n\n", year)
+	}
+	return dump + endMark
+}
+
+func TestALeftoverFileKeepsNoRouteAlive(t *testing.T) {
+	jobOf := func(dumps ...string) job { return job{files: append([]string{rowsUntil("")}, dumps...)} }
+	first, second, withdrawal := routesUntil(2020), routesUntil(2021, 2022), routesUntil(2022)
+	r := foundBy(t, jobOf(first))
+	r.check(r.run(jobOf(second), reconcile.LossLarge))
+	for name, j := range map[string]job{
+		"an earlier file":                 jobOf(first, routesUntil(2021, 2022, 2023)),
+		"the last file":                   jobOf(second, routesUntil(2022, 2023)),
+		"a file that was never followed":  jobOf(routesUntil(2022, 2023), routesUntil(2022, 2024)),
+		"one that hides the only change":  jobOf(second, withdrawal),
+		"the last file and one before it": jobOf(first, second, withdrawal),
+	} {
+		if err := r.plan(j.files...).CheckAge(); err == nil || !strings.Contains(err.Error(), "left over") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+	r.check(r.run(jobOf(withdrawal)))
+}
+
+func TestADumpThatIsSplitAnewIsAskedAboutOnce(t *testing.T) {
+	split := twoRouteFiles(2022, 2020)
+	r := foundBy(t, job{files: []string{split.files[0], strings.TrimSuffix(split.files[1], endMark) + split.files[2]}})
+	r.wantStop(split, "left over")
+	r.check(r.run(split, reconcile.LossNewer))
+	r.wantNoDifference(split.files...)
+	r.check(r.run(split), r.run(twoRouteFiles(2022, 2023)))
+}
+
+func TestASourceThatARunWithNoChangesNamedIsKept(t *testing.T) {
+	jobOf := func(source string, own ...string) job {
+		dump := "route: 10.0.1.0/24\norigin: AS1\nsource: EXAMPLE\n\nroute: 10.0.2.0/24\norigin: AS2\nsource: " + source + "\n\n"
+		return job{importer.Options{OwnSources: own, AcceptLoss: []string{importer.LossOtherSource}}, []string{rowsUntil("20240101"), dump + endMark}}
+	}
+	r := foundBy(t, jobOf("EXAMPLE"))
+	r.check(r.run(jobOf("OLD", "old")))
+	r.wantStop(jobOf("OLD"), "--own-source OLD;")
+}
+
+func TestAManifestIsNoLaterDump(t *testing.T) {
+	manifest := filepath.Join(t.TempDir(), "manifest")
+	if err := must(importer.Options{}.Load(saved(t, rowsUntil("20240101"))...)).Save(manifest); err != nil {
+		t.Fatal(err)
+	}
+	later := importer.Options{Stored: func([]entry.Imported) importer.StoredSets { return nil }}
+	if _, err := later.Load(manifest); err == nil || !strings.Contains(err.Error(), "the files that it was made from") {
+		t.Errorf("got %v", err)
+	}
+}
+
+const (
+	lentRow = "example|KE|ipv4|10.1.0.0|256|20240115|allocated|A\n"
+	freeRow = "example||ipv4|10.1.0.0|256||available|\n"
+)
+
+func rowsOf(day, row string) job { return job{files: []string{rowsUntil(day, row)}} }
+
+// Release 0.18.0 keeps only the highest date of a line that it does not know.
+func TestADelegatedFileOfTheHighestDateIsNotOld(t *testing.T) {
+	r := foundBy(t, rowsOf("20240301", freeRow))
+	dates := importer.Ages{"delegated/EXAMPLE/1of1": {Reached: time.Date(2024, 3, 1, 0, 0, 0, 0, time.UTC)}}.String()
+	r.do(&entry.SetFields{Holder: entry.ImportedHolder(fields.OldDatabaseHandle), Fields: entry.NewFields(map[string]string{fields.DumpDates: dates})}, "custodian")
+	r.wantStop(rowsOf("20240201", lentRow), "ends on 2024-03-01")
+	r.check(r.run(rowsOf("20240301", lentRow)))
+}
+
+func TestKnownIssueTheEarlierDelegatedFileOfOneDayPasses(t *testing.T) {
+	earlier, later := rowsOf("20240301", lentRow), rowsOf("20240301", freeRow)
+	later.files[0] = strings.Replace(later.files[0], "2|example|1|", "2|example|2|", 1)
+	if foundBy(t, later).run(earlier, reconcile.LossLarge) == nil {
+		t.Skipf("known issue: a delegated file with a lower serial passes, if its period ends on the same day")
+	}
+}
+
+func TestKnownIssueAFileFromBeforeARunWithNoChangesPasses(t *testing.T) {
+	r := foundBy(t, rowsOf("20240101", freeRow))
+	r.check(r.run(rowsOf("20240301", freeRow)))
+	if r.run(rowsOf("20240201", lentRow), reconcile.LossLarge) == nil {
+		t.Skipf("known issue: a run that changes nothing keeps no dates, so a file from before it passes")
+	}
+}
+
+func TestKnownIssueFilesThatAreDumpedAtDifferentHoursStopASoundRun(t *testing.T) {
+	// The first file was dumped before the second, and changed in between.
+	if err := foundBy(t, twoRouteFiles(2020, 2022)).run(twoRouteFiles(2021, 2022), reconcile.LossLarge); err != nil {
+		t.Skipf("known issue: a sound file is taken for a stale one: %v", err)
+	}
+}
+
+func TestKnownIssueCatchingUpThroughOldDumpsStopsAtItsOwnTransfer(t *testing.T) {
+	const lent = "example|KE|ipv4|11.0.0.0|16777216|%s|allocated|A\n" // so wide that it has no record when it is free
+	r := foundBy(t, rowsOf("20240120", fmt.Sprintf(lent, "20240115")))
+	r.check(r.run(rowsOf("20240201", "example||ipv4|11.0.0.0|16777216||available|\n"), reconcile.LossLarge))
+	s := r.txn.Commit()
+	past := movedLately{View{State: s, founding: r.founded()}}
+	files := must(importer.Options{}.Load(saved(t, rowsUntil("20240301", fmt.Sprintf(lent, "20240215")))...))
+	if err := must(reconcile.Make(s, r.tree.Size, past, files, reconcile.Choices{}, reconcilers, time.Unix(1767225600, 0))).CheckAge(); err != nil {
+		t.Skipf("known issue: a return to the pool is dated by the run that followed it, and not by its dump: %v", err)
 	}
 }

@@ -49,6 +49,18 @@ func (all Ages) Skips(name string, file Age) bool {
 	return isCompared && isBehind && !isKnown
 }
 
+// Unmatched returns a class that has been dated before, and whose files in a later dump cannot be paired with the last ones, or "".
+// No date tells a dump that is split in a new way from one that lies beside an earlier download.
+func (all Ages) Unmatched(later Ages) string {
+	for _, name := range slices.Sorted(maps.Keys(later)) {
+		class, _, _ := strings.Cut(name, "/")
+		if _, isPaired := all[name]; !isPaired && !all[class].Newest.IsZero() {
+			return class
+		}
+	}
+	return ""
+}
+
 // IsOfRows reports whether a name in Ages is that of a delegated file.
 func IsOfRows(name string) bool { return strings.HasPrefix(name, delegatedClass+"/") }
 

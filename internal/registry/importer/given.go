@@ -53,6 +53,15 @@ func (l *loader) given() Given {
 	return Given{agesOf(l.dated), slices.Compact(slices.Sorted(slices.Values(l.options.Omit))), slices.Sorted(maps.Keys(l.ownSources))}
 }
 
+func (l *loader) namedSources() (named []string) {
+	for _, name := range l.options.OwnSources {
+		if name = strings.ToUpper(name); l.ownSources[name] {
+			named = append(named, name)
+		}
+	}
+	return named
+}
+
 // oldDatabase returns that holder, if it has anything to keep.
 func (l *loader) oldDatabase() (entry.Imported, bool) {
 	if h := l.holders[fields.OldDatabaseHandle]; h != nil {

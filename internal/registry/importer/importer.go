@@ -27,12 +27,14 @@ type Result struct {
 	LeftOut []LeftOut
 	// Foreign are the objects of a later dump that Chunks lack because of their source.
 	Foreign []Foreign
+	// NamedSources are those of Options.OwnSources that have routes, domains or sets, in upper case.
+	NamedSources []string
 	// Whole means that every file shows where it ends, so an object that they lack was not merely cut off.
 	Whole bool
 }
 
 // Load reads delegated-extended files and RPSL dumps, in any order, or one
-// manifest that Result.Save wrote. If it refuses them for what they say, the
+// manifest that Result.Save wrote, which cannot be a later dump. If it refuses them for what they say, the
 // error is a *Refusal, which holds the whole report.
 func (o Options) Load(paths ...string) (*Result, error) {
 	if err := o.check(); err != nil {
@@ -48,6 +50,9 @@ func (o Options) Load(paths ...string) (*Result, error) {
 		saved, err := l.readFile(path)
 		if err != nil {
 			return nil, err
+		}
+		if saved != nil && o.Stored != nil {
+			return nil, fmt.Errorf("%s is a finished manifest, which does not show what its dump lost or how old that was; give the files that it was made from", path)
 		}
 		if saved != nil && len(paths) > 1 {
 			return nil, fmt.Errorf("%s is a finished manifest, and cannot be combined with other files", path)

@@ -33,7 +33,7 @@ func (l *loader) finish() (*Result, error) {
 		return nil, &Refusal{l.report}
 	}
 	l.report.Manifest = chunks.link()
-	return &Result{First: l.report.Manifest, Chunks: chunks.all, Report: l.report, LeftOut: l.leftOut, Foreign: l.foreign, Whole: !l.mayBeCut}, nil
+	return &Result{First: l.report.Manifest, Chunks: chunks.all, Report: l.report, LeftOut: l.leftOut, Foreign: l.foreign, NamedSources: l.namedSources(), Whole: !l.mayBeCut}, nil
 }
 
 func (l *loader) resolve(chunks *chunkList) {

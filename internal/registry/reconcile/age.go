@@ -25,6 +25,8 @@ type age struct {
 	dump, kept           importer.Ages
 	// isUnknown means that the registry may have followed a dump with dates, and has not kept them.
 	isUnknown bool
+	// unmatched is a class whose files cannot be compared with the last ones.
+	unmatched string
 	// tomorrow is the last date that counts. A later one is a slip, which any dump may correct.
 	tomorrow time.Time
 }
@@ -43,6 +45,7 @@ func newAge(s *state.State, files *importer.Result, d *dump, k keeper, now time.
 	}
 	maps.DeleteFunc(a.kept, isSlip)
 	a.isUnknown = !hasObjects(a.kept) && hasObjects(a.dump) && (hadDates || mayHaveFollowedDates(s))
+	a.unmatched = a.kept.Unmatched(a.dump)
 	return a
 }
 
@@ -96,6 +99,9 @@ func (p *Plan) CheckAge() error {
 	switch {
 	case a.periodEnd != "" && a.undoneRow > a.periodEnd:
 		return fmt.Errorf("nothing was sent, since the dump's period ends on %s, and it would undo a row of %s. %s", a.periodEnd, a.undoneRow, advice)
+	case a.unmatched != "": // even with no steps, since a leftover file hides withdrawals
+		return fmt.Errorf("nothing was sent, since the %s objects come in other files than the registry has followed, by number or by source. "+
+			"One may be left over from an earlier download, and would keep ended objects alive. %s", a.unmatched, advice)
 	case len(p.Steps) == 0 || p.onlyRecords:
 		return nil
 	case a.isUnknown:
@@ -111,7 +117,7 @@ func (p *Plan) CheckAge() error {
 		switch {
 		case dump.Newest.After(kept.Reached) && a.kept.Skips(class, dump):
 			return fmt.Errorf("nothing was sent, since %s objects is of %s, and the registry has followed another file of that source from later on. So this one may be stale. %s", file, newest, advice)
-		case dump.Newest.After(kept.Reached):
+		case dump.Newest.After(kept.Reached), importer.IsOfRows(class) && dump.Newest.Equal(kept.Reached):
 		case importer.IsOfRows(class) && !dump.Newest.Equal(kept.Newest):
 			return fmt.Errorf("nothing was sent, since a delegated file's period ends on %s, and the registry has followed one that ends on %s. %s",
 				dump.Newest.Format(time.DateOnly), kept.Reached.Format(time.DateOnly), advice)

@@ -75,8 +75,8 @@
 // `last-modified` or `changed`. If that is after every date that the registry has followed, the file passes.
 // Otherwise it must be the last file's date, with no more objects from before that date, since a deletion leaves
 // no date. So a run also stops if a file's newest object was deleted. Files that share a class are also judged
-// one by one, against the last files of their source, if those were as many. An old file can pass if its extra
-// objects have no date.
+// one by one, against the last files of their source. If those were not as many, the run stops, since one may be
+// left over from an earlier download. An old file can pass if its extra objects have no date. A manifest is refused.
 //
 // The founding, and each run that changes something, keep those dates in the custodial holder
 // `OTHER-REGISTRY-OLD-DATABASE`, which has no numbers, is in no export, and cannot be claimed. No dump may use

@@ -98,9 +98,10 @@ func (p *Plan) CheckSources() error {
 		"Add --own-source %[1]s; or, to withdraw them, give --accept-loss %s", strings.Join(p.dropped, ","), LossSource)
 }
 
-// record has the registry keep what this run was given, before all other steps. A run with no others keeps only a new --omit.
+// record has the registry keep what this run was given, before all other steps. A run with no others keeps only what the operator
+// has decided anew, so that the registry's own export calls for no change.
 // If the founding made no keeper, its enrolment waits for a run with the registrar's key.
-func (k keeper) record(h *holders, now importer.Given) {
+func (k keeper) record(h *holders, now importer.Given, named []string) {
 	t, last := h.t, len(h.t.steps)
 	// No plan is sent until the operator has confirmed what it forgets or drops.
 	next := importer.Given{
@@ -109,7 +110,13 @@ func (k keeper) record(h *holders, now importer.Given) {
 		Sources: union(without(k.kept.Sources, t.plan.dropped), now.Sources),
 	}
 	if t.plan.onlyRecords = last == 0; t.plan.onlyRecords {
-		next = importer.Given{Ages: k.kept.Ages, Omitted: union(k.kept.Omitted, now.Omitted), Sources: k.kept.Sources}
+		next.Omitted, next.Sources = union(k.kept.Omitted, now.Omitted), k.kept.Sources
+		if len(without(named, k.kept.Sources)) > 0 {
+			next.Sources = union(k.kept.Sources, now.Sources)
+		}
+		if t.plan.age.unmatched == "" {
+			next.Ages = k.kept.Ages
+		}
 	}
 	edits := difference(k.kept.Fields(), next.Fields())
 	switch {

@@ -130,7 +130,7 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, chosen
 	// A transfer is refused if its buyer has just changed its country, so fields come last.
 	holders.describe(s, d)
 	t.plan.forgotten, t.plan.dropped = k.forgotten(files, d.given), k.dropped(t, files, d)
-	k.record(holders, d.given)
+	k.record(holders, d.given, files.NamedSources)
 	t.plan.tried = groupsOf(t.steps)
 	t.plan.withhold(func(Step) error { return nil })
 	return &t.plan, t.lacksKey
