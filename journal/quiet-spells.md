@@ -12,7 +12,7 @@ When a whole period has passed with no checkpoint, the ring takes two slots: the
 
 - The empty period has freed a slot, so no ring spans less time, and six years take no more room than a busy log's.
 - An earlier release sorts the slots and drops repeats, so it reads them rightly. It writes on from the highest number, so going back loses at most one such slot.
-- A lost or torn write can only take the claim away. Where checkpoints may be missing, as after a power cut, the two go in plain order and claim nothing.
+- A lost or torn write can only take the claim away, given the two rules in [a later fix](bugs/watch2-damaged-slot-makes-a-false-adjacency.md). Where checkpoints may be missing, as after a power cut, the two go in plain order and claim nothing.
 
 Writing that last case showed two ways in which the first ring claimed adjacency falsely: after a write that the disk refused, and after a power cut that spared a thinned ring. Both now leave an empty slot.
 

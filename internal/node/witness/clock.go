@@ -50,6 +50,10 @@ type slotted struct {
 	slot int64
 }
 
+// oldestSlots is how many slots after the newest claim nothing, in a thinned ring that has come round. A lost write leaves a row
+// from the lap before. That reads as reversed with the slot before it, once the ring holds nothing between the two.
+const oldestSlots = 8
+
 // rows returns the ring's checkpoints that match, each once and in order.
 func (r *ring) rows(match matcher) ([]clock.Row, error) {
 	info, err := r.file.Stat()
@@ -61,6 +65,13 @@ func (r *ring) rows(match matcher) ([]clock.Row, error) {
 		all = append(all, slotted{clock.Row{Tree: p.tree, Time: p.time, Epoch: uint32(p.epoch)}, slot})
 	})
 	slices.SortFunc(all, func(a, b slotted) int { return a.Number().Compare(b.Number()) })
+	adjoins := r.adjoins
+	if r.period > 0 && len(all) > 0 && info.Size()/slotSize >= r.slots {
+		newest := all[len(all)-1].slot
+		adjoins = func(earlier, later int64) bool {
+			return r.adjoins(earlier, later) && (later-newest+r.slots-1)%r.slots >= oldestSlots
+		}
+	}
 	rows := make([]clock.Row, 0, len(all))
 	var before, copies []slotted // a checkpoint before a quiet spell can be in two slots
 	for ; len(all) > 0; all, before = all[len(copies):], copies {
@@ -70,7 +81,7 @@ func (r *ring) rows(match matcher) ([]clock.Row, error) {
 		row := copies[0].Row
 		for _, earlier := range before {
 			row.Adjacent = row.Adjacent || match(earlier.Number()) &&
-				slices.ContainsFunc(copies, func(later slotted) bool { return r.adjoins(earlier.slot, later.slot) })
+				slices.ContainsFunc(copies, func(later slotted) bool { return adjoins(earlier.slot, later.slot) })
 		}
 		if match(row.Number()) {
 			rows = append(rows, row)

@@ -69,6 +69,10 @@ func TestClockGivesEveryRowOverManyPages(t *testing.T) {
 		if skip == 0 && slices.ContainsFunc(rows[:hours-inFinerTiers], func(r clock.Row) bool { return r.Adjacent }) {
 			t.Error("a row of the hours claims that nothing is missing before it")
 		}
+		const atTheEdge = 5 // the ring's oldest slots claim nothing
+		if slices.ContainsFunc(rows[max(1, len(rows)-inFinerTiers+atTheEdge):], func(r clock.Row) bool { return !r.Adjacent }) {
+			t.Error("a row after a quiet spell is not adjacent")
+		}
 	}
 }
 

@@ -84,7 +84,7 @@ func decodeSlot(b *[slotSize]byte) (retained, bool) {
 }
 
 // A ring is one tier's file. Checkpoint numbers only rise, so the file needs no
-// header: the next slot is the one after the highest number, and any that adjoins it.
+// header: the next slot is the one after the last copy of the highest number, and any that adjoins it.
 type ring struct {
 	tier
 	file *os.File
@@ -93,7 +93,7 @@ type ring struct {
 }
 
 // adjoins reports whether the slots of two neighbouring checkpoints say that the witness cosigned none between them.
-// A thinned tier says so by holding them in reverse. No lost or torn write can make that order, and a release
+// A thinned tier says so by holding them in reverse. No lost or torn write makes that claim (see findEnd and oldestSlots), and a release
 // that knows nothing of it reads both slots as any others.
 func (r *ring) adjoins(earlier, later int64) bool {
 	if r.period > 0 {
@@ -106,9 +106,15 @@ func (r *ring) adjoins(earlier, later int64) bool {
 func (r *ring) findEnd() error {
 	var second checkpoint.Number
 	err := r.scan(func(slot int64, p retained) {
-		if r.last.number().Less(p.number()) {
+		switch {
+		case r.last.number().Less(p.number()):
 			second, r.last, r.next = r.last.number(), p, (slot+1)%r.slots
-		} else if second.Less(p.number()) {
+		case r.last.number() == p.number():
+			// A row that was put before another copy would adjoin it. Copies lie close together, so a far one is from before the ring came round.
+			if slot-r.next < r.slots/2 {
+				r.last, r.next = p, (slot+1)%r.slots
+			}
+		case second.Less(p.number()):
 			second = p.number()
 		}
 	})

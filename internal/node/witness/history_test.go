@@ -2,8 +2,10 @@ package witness
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -272,4 +274,60 @@ func TestAQuietSpellAtTheEndOfARingIsKeptAcrossARestart(t *testing.T) {
 	h = newHistory(t, dir)
 	follows(t, h, 4, 1.02)
 	wantRows(t, &h.rings[1], "1 2 +3 4")
+}
+
+// A slot is lost by damage, or by a power cut that leaves what it held a lap earlier. Checkpoint n is the nth that was cosigned.
+func TestNoLostSlotOfAThinnedRingMakesAFalseAdjacency(t *testing.T) {
+	for seed := range uint64(8) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		file, err := os.Create(filepath.Join(t.TempDir(), "ring"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		r, last, claims := &ring{tier: tier{"small", 60, 41}, file: file}, retained{time: start}, 0
+		for size := uint64(1); size < 600; size++ {
+			s := step{last, retained{epoch: 1, tree: checkpoint.Tree{Size: size}, time: last.time + 40*random.Int64N(6)}, random.IntN(5) > 0}
+			if last = s.to; last.time/r.period == r.last.time/r.period {
+				continue
+			}
+			slot, held := (r.next+random.Int64N(2))%r.slots, make([]byte, slotSize)
+			if p, ok := r.read(slot); ok && random.IntN(2) == 0 {
+				held = p.encode()
+			}
+			err := r.startPeriod(s)
+			if err == nil && random.IntN(6) == 0 {
+				_, err = file.WriteAt(held, slot*slotSize)
+				r = &ring{tier: r.tier, file: file}
+				err = errors.Join(err, r.findEnd())
+			}
+			rows, readErr := r.rows(func(checkpoint.Number) bool { return true })
+			if err = errors.Join(err, readErr); err != nil {
+				t.Fatal(err)
+			}
+			for i, row := range rows {
+				if !row.Adjacent {
+					continue
+				}
+				if claims++; rows[i-1].Tree.Size+1 != row.Tree.Size {
+					t.Fatalf("seed %d, after %d: %d is adjacent to %d", seed, size, row.Tree.Size, rows[i-1].Tree.Size)
+				}
+			}
+		}
+		if claims == 0 {
+			t.Errorf("seed %d: no row was ever adjacent", seed)
+		}
+	}
+}
+
+func TestARestartGoesOnAfterTheLastCopyOfTheNewestCheckpoint(t *testing.T) {
+	dir := t.TempDir()
+	h := newHistory(t, dir)
+	follows(t, h, 1, 0, 3, 3.1) // [1][2][1]
+	if _, err := h.rings[3].file.WriteAt([]byte{1}, slotSize+30); err != nil {
+		t.Fatal(err)
+	}
+	h = newHistory(t, dir)
+	follows(t, h, 4, 4)
+	wantRows(t, &h.rings[3], "1 4")
 }
