@@ -83,15 +83,19 @@ func (u *upstreams) survey(ctx context.Context) {
 }
 
 // notePossible keeps the witnesses' last round as one that may have been served, unless so many mirrors lack it that it has no quorum.
+// An earlier run can have served only what existed before this one, so an epoch's later surveys never raise that round.
 // A fenced epoch is left out, since an intruder can leave a round that nobody will ever complete.
 func (u *upstreams) notePossible(ctx context.Context, found cosign.Surveyed, last checkpoint.Number) {
-	keep := func(n checkpoint.Number) {
+	keep := func(n checkpoint.Number) checkpoint.Number {
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		u.possible = n
+		if u.possibleIn != last.Epoch || n.Less(u.possible) {
+			u.possible, u.possibleIn = n, last.Epoch
+		}
+		return u.possible
 	}
-	keep(last) // at once, since the mirrors may hang
-	if found.Fence != nil || last.Size == found.Chain.Current().Record.Head.Size || u.mayGoBack() && u.mirrorsLack(ctx, found.Chain, last.Size) {
+	kept := keep(last) // at once, since the mirrors may hang
+	if found.Fence != nil || kept.Size == found.Chain.Current().Record.Head.Size || u.mayGoBack() && u.mirrorsLack(ctx, found.Chain, kept.Size) {
 		keep(checkpoint.Number{})
 	}
 }
@@ -177,11 +181,11 @@ func (u *upstreams) keepSeekingLastRound(ctx context.Context, feedsAreAhead func
 	}
 }
 
-// areBehind reports whether the witnesses prove a later checkpoint saved than any upstream has shown.
+// areBehind reports whether the witnesses prove a later checkpoint saved than its floor, and than any upstream has shown.
 func (u *upstreams) areBehind() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.best.number.Less(u.saved)
+	return u.best.number.Less(u.saved) && u.floor.Less(u.saved)
 }
 
 // seemCurrent reports whether the upstreams' newest checkpoint may be taken for the registry's.

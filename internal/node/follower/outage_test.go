@@ -41,6 +41,8 @@ type outage struct {
 	// mirrors is the delay of each, and mirrored the size that it has cosigned.
 	mirrors  time.Duration
 	mirrored uint64
+	// floor is the size that the follower's directory shows it served.
+	floor uint64
 }
 
 func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
@@ -100,10 +102,14 @@ func outageChainWith(t *testing.T, mirrors int) *trust.Chain {
 }
 
 func startUpstreams(t *testing.T, chain *trust.Chain, network http.RoundTripper) *upstreams {
+	return restartUpstreams(t, chain, network, checkpoint.Number{})
+}
+
+func restartUpstreams(t *testing.T, chain *trust.Chain, network http.RoundTripper, floor checkpoint.Number) *upstreams {
 	web := &http.Client{Transport: network}
 	cfg := Config{Trust: chain, From: []string{"http://stale", "http://other"}, Logger: slog.New(slog.DiscardHandler)}
 	u := newUpstreams(cfg, chain, web, cosign.NewClientOver(web))
-	u.isStarting = true
+	u.isStarting, u.floor = true, floor
 	go u.keepPolling(t.Context())
 	go u.keepSurveying(t.Context())
 	return u
@@ -204,7 +210,7 @@ func TestAFollowerGivesFiltersInAnOutageOnlyWhileTheWitnessesVouchForIt(t *testi
 func (o outage) answersAtStart(t *testing.T) (answers bool) {
 	o.chain = outageChainWith(t, 3)
 	synctest.Test(t, func(t *testing.T) {
-		u := startUpstreams(t, o.chain, o)
+		u := restartUpstreams(t, o.chain, o, checkpoint.Number{Epoch: min(o.floor, 1), Size: o.floor})
 		for range 200 {
 			time.Sleep(50 * time.Millisecond)
 			answers = answers || u.heardEnough() && u.seemCurrent()
@@ -219,11 +225,15 @@ func TestAFollowerWithANewOrOldDirectoryDoesNotPassOverTheWitnessesLastRound(t *
 		outage
 		answers bool
 	}{
-		"the mirrors are down":    {outage{cosigned: ahead, mirrors: refuses}, false},
-		"the mirrors hang":        {outage{cosigned: ahead, mirrors: hangs}, false},
-		"the mirrors cosigned it": {outage{cosigned: ahead, mirrored: 11}, false},
-		"the mirrors lack it":     {outage{cosigned: ahead, mirrored: 10}, true},
-		"there is no later round": {outage{cosigned: []uint64{9, 10}, mirrors: refuses}, true},
+		"the mirrors are down":        {outage{cosigned: ahead, mirrors: refuses}, false},
+		"the mirrors hang":            {outage{cosigned: ahead, mirrors: hangs}, false},
+		"the mirrors cosigned it":     {outage{cosigned: ahead, mirrored: 11}, false},
+		"the mirrors lack it":         {outage{cosigned: ahead, mirrored: 10}, true},
+		"there is no later round":     {outage{cosigned: []uint64{9, 10}, mirrors: refuses}, true},
+		"its directory is old":        {outage{cosigned: ahead, mirrors: refuses, floor: 5}, false},
+		"it served that round itself": {outage{cosigned: ahead, mirrors: refuses, floor: 11}, true},
+		"it served one round of two":  {outage{cosigned: []uint64{10, 11, 12}, mirrors: refuses, floor: 11}, false},
+		"it served three more rounds": {outage{cosigned: []uint64{11, 12, 13}, mirrors: refuses, floor: 13}, true},
 	} {
 		if answers := c.answersAtStart(t); answers != c.answers {
 			t.Errorf("%s: it answers: %v", name, answers)
@@ -234,6 +244,48 @@ func TestAFollowerWithANewOrOldDirectoryDoesNotPassOverTheWitnessesLastRound(t *
 func TestKnownIssueAFollowerWithoutItsFloorWaitsForTheWitnesses(t *testing.T) {
 	if (outage{cosigned: []uint64{10, 11}, witnesses: refuses, mirrors: refuses}).answersAtStart(t) {
 		t.Skipf("known issue: with no quorum of witnesses in reach, a follower whose directory is new, old or was full can answer behind what it served before")
+	}
+}
+
+// A directory that was restored from just before that round looks the same, and must wait.
+func TestKnownIssueAFollowerWithASoundDirectoryAnswersAfterAKillInMidRound(t *testing.T) {
+	if !(outage{cosigned: []uint64{10, 11}, mirrors: refuses, floor: 10}).answersAtStart(t) {
+		t.Skipf("known issue: while the mirrors are down, a follower that restarts waits for a last round that only the witnesses have")
+	}
+}
+
+// A trailing network saves ten rounds a second. Its upstreams show each of them lag later.
+type trailing struct {
+	chain *trust.Chain
+	began time.Time
+	lag   time.Duration
+}
+
+func (n trailing) RoundTrip(q *http.Request) (*http.Response, error) {
+	sizeAt := func(at time.Time) uint64 { return uint64(1000 + at.Sub(n.began)/(100*time.Millisecond)) }
+	if size := sizeAt(time.Now()); q.URL.Path != "/log/checkpoint" {
+		return outage{chain: n.chain, cosigned: []uint64{size - 1, size}, mirrored: size}.RoundTrip(q)
+	}
+	epoch, at := n.chain.Current(), time.Now().Add(-n.lag)
+	body := trusttest.Cosign(trusttest.Sign(epoch, checkpoint.Tree{Size: sizeAt(at)}), time.Now(), epoch.Config.Cosigners()...).Bytes()
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body))}, nil
+}
+
+func TestAFollowerStartsBehindUpstreamsThatTrailABusyLog(t *testing.T) {
+	chain := outageChainWith(t, 3)
+	for _, lag := range []time.Duration{500 * time.Millisecond, 2700 * time.Millisecond, 3500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			u := startUpstreams(t, chain, trailing{chain, began, lag})
+			for ; !u.heardEnough() || !u.seemCurrent(); time.Sleep(50 * time.Millisecond) {
+				if time.Since(began) > 15*time.Second {
+					t.Fatalf("with a lag of %v it does not answer", lag)
+				}
+			}
+			if best, _ := u.newest(); best.number.Size < 1000 {
+				t.Errorf("with a lag of %v it answers from %s, which is before its start", lag, best.number)
+			}
+		})
 	}
 }
 

@@ -98,6 +98,8 @@ type upstreams struct {
 	// served possible, which the witnesses have signed and the mirrors have not ruled out. floor is what the directory shows it served.
 	isStarting      bool
 	possible, floor checkpoint.Number
+	// possibleIn is the epoch whose witnesses gave possible, even if that has since been ruled out.
+	possibleIn uint64
 	// openEpoch, unless zero, is the epoch that a quorum of witnesses has since shown to be the newest, with no fence.
 	openEpoch uint64
 	// No fully cosigned checkpoint was later than witnessed at witnessedAt, as a quorum of witnesses showed.
