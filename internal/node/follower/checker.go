@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/node/follower/chronicle"
+	"meridian.example/cadastre/internal/node/follower/holderfeed"
 	"meridian.example/cadastre/internal/node/server/logindex"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/store/archive"
@@ -50,6 +51,8 @@ type checker struct {
 
 	// shown is the newest checkpoint that readers may have seen, in this run or an earlier one.
 	shown floor
+	// told is when the checkpoint was cosigned that the chronicle was last told of.
+	told time.Time
 	// peers are the upstreams that the archive knows.
 	peers []string
 	// seekAt, unless zero, is when to look for a later true seal before the alarm.
@@ -145,7 +148,8 @@ func (c *checker) showIfSealed(p position) bool {
 
 func (c *checker) tellChronicle() {
 	p := c.sealed
-	c.chronicle.Reach(chronicle.Position{Number: p.number, Cosigned: p.time, Chain: p.chain, State: p.state})
+	c.chronicle.Reach(chronicle.Position{Number: p.number, Seen: holderfeed.SeenAt(p.time, c.told, time.Now()), Chain: p.chain, State: p.state})
+	c.told = p.time
 }
 
 // raise holds the answers at an alarm, which may be nil, unless they are held at an earlier one.

@@ -33,8 +33,9 @@ const (
 
 // A Position is a sealed state, before which every change since the latest recovery is valid.
 type Position struct {
-	Number   checkpoint.Number
-	Cosigned time.Time
+	Number checkpoint.Number
+	// Seen dates the changes that came with it.
+	Seen time.Time
 	// Chain ends with the position's epoch.
 	Chain *trust.Chain
 	State *state.State
@@ -141,7 +142,7 @@ func (c *Chronicle) step(ctx context.Context, from, to Position) error {
 				if err != nil {
 					return fmt.Errorf("entry %d: %w", index, err)
 				}
-				note.Seen = to.Cosigned.Unix()
+				note.Seen = to.Seen.Unix()
 				c.add(note)
 			}
 			index++

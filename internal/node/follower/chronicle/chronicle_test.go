@@ -111,7 +111,7 @@ func TestNoFlippedBitGivesAFalseNote(t *testing.T) {
 		n.add(noteAt(index, entry.ID{byte(index)}, 100))
 	}
 	n.flush()
-	n.skipTo(Position{Number: checkpoint.Number{Epoch: 1, Size: 77}, Cosigned: time.Unix(1234567, 0)})
+	n.skipTo(Position{Number: checkpoint.Number{Epoch: 1, Size: 77}, Seen: time.Unix(1234567, 0)})
 	for _, name := range []string{blockName(0), skipsFile} {
 		packed, err := os.ReadFile(filepath.Join(dir, name))
 		want := parseFile(packed)
@@ -154,7 +154,7 @@ func TestAnEntryIsNotDatedByOneThatWasCut(t *testing.T) {
 	n := openNotes(t.TempDir(), quiet)
 	n.add(noteAt(8, entry.ID{1}, 100))
 	for _, s := range []skip{{1, 20, 110}, {2, 7, 200}, {2, 30, 300}} {
-		n.skipTo(Position{Number: checkpoint.Number{Epoch: s.Epoch, Size: s.Size}, Cosigned: time.Unix(s.Seen, 0)})
+		n.skipTo(Position{Number: checkpoint.Number{Epoch: s.Epoch, Size: s.Size}, Seen: time.Unix(s.Seen, 0)})
 	}
 	if by, _ := n.NewReader().LoggedBy(2, 8); by.Unix() != 300 {
 		t.Errorf("it was logged by %d", by.Unix())

@@ -35,7 +35,7 @@ type Note struct {
 	Index uint64 `json:"index"`
 	// ID is the start of the change's. After a recovery has cut the log, an index can have another change.
 	ID string `json:"id"`
-	// Seen is the Unix time of the cosigned checkpoint at which the follower first had the change.
+	// Seen is the Unix time of the cosigned checkpoint at which the follower first had the change, or after a long silence the time at which that came.
 	Seen int64 `json:"seen"`
 	// Handles are those of the operation's Parties, just before it.
 	Handles []string `json:"handles,omitempty"`
@@ -154,7 +154,7 @@ func (n *Notes) add(note Note) {
 }
 
 func (n *Notes) skipTo(p Position) {
-	s := skip{p.Number.Epoch, p.Number.Size, p.Cosigned.Unix()}
+	s := skip{p.Number.Epoch, p.Number.Size, p.Seen.Unix()}
 	if slices.ContainsFunc(n.skips, func(old skip) bool { return old.Epoch == s.Epoch && old.Size == s.Size }) {
 		return
 	}

@@ -81,7 +81,7 @@ func (s *scene) holder() *state.Holder { return &state.Holder{ID: s.alpha} }
 func (s *scene) follow() {
 	v := s.View()
 	at := checkpoint.Number{Epoch: v.Epoch, Size: uint64(v.Tree.N)}
-	s.notes.Reach(chronicle.Position{Number: at, Cosigned: s.clock, Chain: v.Chain, State: v.State})
+	s.notes.Reach(chronicle.Position{Number: at, Seen: s.clock, Chain: v.Chain, State: v.State})
 	for s.notes.Through() != at {
 		time.Sleep(time.Millisecond)
 	}

@@ -47,6 +47,15 @@ func (p *page) overflow(at time.Time) event {
 	}
 }
 
+// SeenAt dates the changes that come with a checkpoint, given the time of the one before. After a silence the feeds may have
+// shown a notice that is later than the checkpoint, so the changes are dated after any that standstill can have given by now.
+func SeenAt(cosigned, before, now time.Time) time.Time {
+	if before.IsZero() || now.Sub(before) <= longestSilence {
+		return cosigned
+	}
+	return later(cosigned, now.Truncate(time.Second).Add(2*time.Second))
+}
+
 // standstill says why no more changes come, if none do. It waits for the last of them, which a reader would pass over if they came after it.
 func (p *page) standstill() []event {
 	v, e := p.view, event{place: math.MaxUint64}

@@ -122,6 +122,24 @@ func TestAnAlarmIsDatedAfterAWarningOfSilence(t *testing.T) {
 	}
 }
 
+func TestAChangeThatComesLateIsDatedAfterAWarningOfSilence(t *testing.T) {
+	s, before := newScene(t), time.Date(2030, 1, 1, 20, 0, 0, 0, time.UTC)
+	cosigned := before.Add(time.Minute)
+	for _, fence := range []*trust.Fence{nil, {}} {
+		for _, away := range []time.Duration{longestSilence + time.Millisecond, 2 * time.Hour, 4 * time.Hour, 50 * time.Hour} {
+			view := *s.View()
+			view.Fence = fence
+			p := page{view: &server.Served{View: &view, Cosigned: before}, holder: s.holder(), now: before.Add(away)}
+			if notice, seen := p.standstill()[0], SeenAt(cosigned, before, p.now); seen.Unix() <= notice.at.Unix() {
+				t.Errorf("after %v, a change of %v follows %+v", away, seen, notice)
+			}
+		}
+	}
+	if seen := SeenAt(cosigned, before, before.Add(longestSilence)); !seen.Equal(cosigned) {
+		t.Errorf("with no warning, a change of %v is dated %v", cosigned, seen)
+	}
+}
+
 func TestASearchThatEndsEarlyIsNotTakenForThePage(t *testing.T) {
 	for _, c := range []struct {
 		entries, oldBelow, want int
