@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/internal/base/bounded"
 	"meridian.example/cadastre/internal/base/codec"
@@ -107,6 +108,17 @@ func New(chain *trust.Chain, options Options) (*Client, error) {
 
 // Head returns the newest checkpoint that the client has seen, or nil.
 func (c *Client) Head() *Head { return c.heads.newest.Load() }
+
+// Floor returns the earliest checkpoint that the client accepts, or zero. It is past Head if [Client.Remember] could keep only a number.
+func (c *Client) Floor() (n checkpoint.Number) {
+	if seen := c.heads.unsaved.Load(); seen != nil { // first, since a newer head clears it
+		n = *seen
+	}
+	if head := c.Head(); head != nil && n.Less(head.Number) {
+		n = head.Number
+	}
+	return n
+}
 
 // Reread takes in what other clients with the same memory have seen. Every call that asks a node does so by itself.
 func (c *Client) Reread() error { return c.heads.catchUpWithMemory() }

@@ -26,7 +26,7 @@ var ErrBadCopy = errors.New("that copy of the log does not prove the checkpoint"
 
 // Remember takes in a checkpoint that the caller has read elsewhere, as a watch does from the mirrors.
 // No client with the same memory then accepts an older one, even if the disk is full or another process has the memory's lock:
-// only the checkpoint's number is then kept. chain must reach the checkpoint's epoch.
+// only the checkpoint's number is then kept, and the error says so. chain must reach the checkpoint's epoch.
 func (c *Client) Remember(ctx context.Context, chain *trust.Chain, signed *checkpoint.Signed, log LogCopy) error {
 	hasSeen := func() bool {
 		newest := c.Head()
@@ -69,7 +69,10 @@ func (k *headKeeper) remember(ctx context.Context, shown *trust.Chain, signed *c
 	defer func() {
 		cannotSave := errors.As(err, new(headfile.Error)) || errors.Is(err, context.Canceled) && k.memory.Blocked() != nil
 		if cannotSave && k.memory.MarkSeen(verified.Number) == nil {
-			err = k.catchUpWithMemory()
+			if errors.Is(err, context.Canceled) {
+				err = context.Cause(ctx)
+			}
+			err = errors.Join(fmt.Errorf("only its number was kept, which programs up to 0.18.0 ignore: %w", err), k.catchUpWithMemory())
 		}
 	}()
 	wire, err := headIn(log, signed)

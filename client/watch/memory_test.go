@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,7 +60,8 @@ func TestAStoppedProcessWithTheMemorysLockHoldsNoEventBack(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
 	r, alice, thief, now := aliceAndThief(t)
-	trailing := client.Options{Dir: t.TempDir(), Replicas: []string{r.Clone().URL()}, Timeout: 3 * time.Second}
+	old := r.Clone()
+	trailing := client.Options{Dir: t.TempDir(), Replicas: []string{old.URL()}, Timeout: 3 * time.Second}
 	c, err := client.New(r.Trust, client.Options{Dir: trailing.Dir, Replicas: trailing.Replicas}) // only calls that must fail need the short timeout
 	logtest.Must(t, err)
 	defer c.Close()
@@ -72,13 +74,16 @@ func TestAStoppedProcessWithTheMemorysLockHoldsNoEventBack(t *testing.T) {
 	dir, err := durable.Lock(c.Dir())
 	logtest.Must(t, err)
 
-	events, options := 0, Options{Mirrors: []string{new(mirror).serve(t, r)}}
+	events, warned := 0, false
+	options := Options{Mirrors: []string{new(mirror).serve(t, r)}, Trouble: func(err error) {
+		warned = warned || strings.Contains(err.Error(), "holds the lock")
+	}}
 	options.Resume(now)
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
 	_, err = Follow(ctx, c, "ALICE", options, func(Event) error { events++; stop(); return nil })
-	if events != 1 {
-		t.Errorf("%d events: %v", events, err)
+	if events != 1 || !warned {
+		t.Errorf("%d events, warned %v: %v", events, warned, err)
 	}
 	if a, err := running.Find(t.Context(), "10.1.5.0/24"); !errors.Is(err, client.ErrStale) {
 		t.Errorf("a client that was running gives %v, %v", a, err)
@@ -89,6 +94,15 @@ func TestAStoppedProcessWithTheMemorysLockHoldsNoEventBack(t *testing.T) {
 	defer later.Close()
 	if a, err := later.Find(t.Context(), "10.1.5.0/24"); !errors.Is(err, client.ErrStale) {
 		t.Errorf("a later client gives %v, %v", a, err)
+	}
+	floor := later.Floor()
+	if !later.Head().Number.Less(floor) {
+		t.Errorf("its floor is %s, and its head %s", floor, later.Head().Number)
+	}
+	again := Options{Mirrors: []string{new(mirror).serve(t, old)}, Once: true}
+	again.Resume(now)
+	if _, err := Follow(t.Context(), later, "ALICE", again, func(Event) error { return nil }); err == nil || !strings.Contains(err.Error(), "has seen checkpoint "+floor.String()) {
+		t.Errorf("a second watch, at a mirror that trails, gives %v", err)
 	}
 	r.Pad(1)
 	current, err := client.New(r.Trust, client.Options{Dir: trailing.Dir, Replicas: []string{r.URL()}})

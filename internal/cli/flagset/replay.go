@@ -40,9 +40,7 @@ func (flags *Replay) Run(cmd *cobra.Command, since checkpoint.Number, use func(e
 	memory := flags.memory(chain)
 	if memory != nil {
 		defer memory.Close()
-		if head := memory.Head(); head != nil { // first, since other commands may move it on
-			seen = head.Number
-		}
+		seen = memory.Floor() // first, since other commands may move it on
 	}
 	log, err := exporter.Open(cmd.Context(), chain, flags.Sources, progress.Until(cmd.Context().Done(), cmd.ErrOrStderr()))
 	if err == nil && flags.Dir != "" {

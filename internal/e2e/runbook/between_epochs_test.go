@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/e2e/site"
@@ -149,4 +150,15 @@ func TestAnExportNeverGoesBehindAnEarlierOne(t *testing.T) {
 	r.Check(r.Start(t.Context(), r.Mirrors[2]))
 	r.AwaitListening(r.Mirrors[2], strings.TrimPrefix(r.Mirrors[2].URL, "http://")) // It is never ready, with no witness to ask.
 	r.says(1, "this client has seen checkpoint", export...)
+}
+
+func TestAnExportNeverGoesBehindAMarkedCheckpoint(t *testing.T) {
+	r := small(t)
+	export := []string{"export", "--trust", r.Trust, "--format", "jsonl", "--out", r.path("export")}
+	r.Enrol(r.Client(), "MEMBER")
+	r.says(0, "at checkpoint 1:", export...)
+	c := site.Must(client.New(r.Founding, client.Options{Dir: filepath.Join(r.Dir, "memory")}))
+	defer c.Close()
+	r.Check(os.WriteFile(filepath.Join(c.Dir(), "seen-1-9999"), nil, 0o600)) // as a run with a full disk leaves it
+	r.says(1, "this client has seen checkpoint 1:9999", export...)
 }

@@ -52,6 +52,8 @@ type Feed struct {
 	heads  heads
 	// required is a checkpoint that must be read up to, or nil once it has been.
 	required *trust.Verified
+	// floor is the client's, until the feed has reached it. Only its number may be known.
+	floor checkpoint.Number
 	// proven is the last tree that was read to its end.
 	proven checkpoint.Tree
 	// remembered is the checkpoint that Remember last dealt with.
@@ -75,6 +77,7 @@ type Feed struct {
 // New returns a feed at the log's start, which will read at least as far as the client has seen.
 func New(config Config) *Feed {
 	f := &Feed{config: config, heads: newHeads(), renewed: time.Now(), complained: time.Now(), books: map[uint64]*book{}}
+	f.floor = config.Client.Floor()
 	head, chain := config.Client.Head(), config.Client.Chain()
 	if head != nil {
 		f.required, f.cosigned, chain = head.Verified, head.Time, chain.UpTo(head.Number.Epoch)
@@ -223,6 +226,9 @@ func (f *Feed) Reached(head *trust.Verified) {
 	if head == f.required {
 		f.required = nil
 	}
+	if !head.Number.Less(f.floor) {
+		f.floor = checkpoint.Number{}
+	}
 	if f.proven = head.Tree; head.Time.After(f.cosigned) {
 		f.cosigned, f.renewed = head.Time, time.Now()
 	}
@@ -234,11 +240,16 @@ func (f *Feed) ReachedSize() uint64 { return f.proven.Size }
 // age is at least how long the feed has had its checkpoint, which holds even if this machine's clock is behind.
 func (f *Feed) age() time.Duration { return max(time.Since(f.cosigned), time.Since(f.renewed)) }
 
+func (f *Feed) isBelowFloor() bool { return f.floor != checkpoint.Number{} }
+
 // blind says why a change may have been saved that the watch has not seen.
 func (f *Feed) blind(cause error) error {
 	age := "no checkpoint has been seen"
 	if !f.cosigned.IsZero() {
 		age = fmt.Sprintf("the newest checkpoint is %s old by this machine's clock", f.age().Round(time.Second))
+	}
+	if f.isBelowFloor() {
+		age += fmt.Sprintf(", and this client has seen checkpoint %s", f.floor)
 	}
 	return errors.Join(fmt.Errorf("no entry from %d on has been seen; %s", f.reader.next, age), cause, f.heads.failures())
 }
@@ -249,7 +260,7 @@ func (f *Feed) CheckPresent(readErr error) error {
 	if f.isFenced() && readErr == nil {
 		readErr = f.checkEnd()
 	}
-	if readErr != nil || f.age() > QuietAfter && !f.isFenced() {
+	if readErr != nil || f.isBelowFloor() || f.age() > QuietAfter && !f.isFenced() {
 		return f.blind(readErr)
 	}
 	if ahead := time.Until(f.cosigned); ahead > QuietAfter {
@@ -268,7 +279,7 @@ func (f *Feed) warnOfFence() {
 
 // WarnIfBlind says so, once in QuietAfter, while the feed has not reached a fresh checkpoint.
 func (f *Feed) WarnIfBlind(cause error) {
-	if time.Since(f.complained) > QuietAfter && (f.required != nil || f.age() > QuietAfter) {
+	if time.Since(f.complained) > QuietAfter && (f.required != nil || f.isBelowFloor() || f.age() > QuietAfter) {
 		f.complained = time.Now()
 		f.config.Trouble(behind{f.blind(cause)})
 	}
