@@ -139,8 +139,10 @@ func TestKnownIssueAChangeHidesASecondFalseStateFromPastAlarms(t *testing.T) {
 	follow(t, s).awaitAlarm(s, findings.AlarmWrongSeal, first)
 	sealAnotherState(s, &entry.SetFields{Holder: entry.Pool, Fields: entry.Fields{}.With("descr", "valid")})
 	m := follow(t, s, "--past-alarms")
-	for len(m.status) == 0 && !strings.Contains(m.said(), "following from") {
-		time.Sleep(50 * time.Millisecond)
+	for deadline := time.Now().Add(3 * time.Minute); len(m.status) == 0 && !strings.Contains(m.said(), "nothing new is wrong"); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the monitor neither ends nor reports:\n%s", m.said())
+		}
 	}
 	if len(m.status) == 0 {
 		m.await("an alteration of it goes unseen if its round has a change")
