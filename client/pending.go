@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -53,27 +54,30 @@ func (p Pending) Find(request entry.Hash) (*Change, error) {
 
 // MayBeOvertaken reports whether a later change was sent, and may be saved, that would write over a kept one.
 func (p Pending) MayBeOvertaken(kept *Change) (bool, error) {
-	later, errSingles := p.Changes()
-	batches, errBatches := p.Batches()
-	for _, batch := range batches {
-		for _, change := range batch.Changes {
-			later = append(later, &Change{Change: change})
-		}
-	}
+	noted, err := p.all()
 	n := note{Change: kept, id: kept.ID()}
-	return slices.ContainsFunc(later, func(change *Change) bool { return n.overtakenBy(change, 0) }), errors.Join(errSingles, errBatches)
+	return slices.ContainsFunc(noted, func(later Awaited) bool { return n.overtakenBy(later.Change, 0) }), err
 }
 
-// Awaiting returns the file of a kept change that op would write over, if there is one. That change may
-// still arrive, so an op which finds nothing to undo does not show that it has come to nothing.
-func (p Pending) Awaiting(op entry.Op) (path string, _ *Change) {
-	notes, _ := p.notes()
-	for _, n := range notes {
-		if overtakes(op, n.Op) {
-			return n.path, n.Change
+// all returns the changes in every kind of note.
+func (p Pending) all() (noted []Awaited, _ error) {
+	paths, err := p.list(changeExt)
+	for _, path := range paths {
+		kept, err := durable.Load(path, ParseChange)
+		if err != nil {
+			return nil, unreadNote(err)
+		}
+		if kept != nil {
+			noted = append(noted, Awaited{Change: kept, Path: path})
 		}
 	}
-	return "", nil
+	batches, errBatches := p.BatchesOf(OfSync, OfReconcile, OfBundle)
+	for _, batch := range batches {
+		for _, change := range batch.Changes {
+			noted = append(noted, Awaited{&Change{Change: change}, batch.path, batch.kind})
+		}
+	}
+	return noted, errors.Join(err, errBatches)
 }
 
 // Has reports whether a change is kept, for any request. It was then sent before.
@@ -94,18 +98,18 @@ func (p Pending) SettleMany(changes []*Change, saved bool) error {
 	for _, change := range changes {
 		ids[change.ID()] = true
 	}
-	return errors.Join(p.ForgetIDs(ids), p.forget(func(n note) bool {
+	return errors.Join(p.ForgetIDs(ids), p.forgetInBundles(ids), p.forget(func(n note) bool {
 		return ids[n.id] || saved && slices.ContainsFunc(changes, func(change *Change) bool { return n.overtakenBy(change, 0) })
 	}))
 }
 
 // forgetOvertaken forgets the changes that the saved ones among changes have overtaken.
 // Only those count that were noted before changes were sent: the others were asked for later.
-func (p Pending) forgetOvertaken(before []note, changes []*Change, results []Result) error {
+func (c *Client) forgetOvertaken(ctx context.Context, before []note, changes []*Change, results []Result) error {
 	if len(before) == 0 {
 		return nil
 	}
-	return p.forget(func(n note) bool {
+	return c.Pending().forget(func(n note) bool {
 		if !slices.ContainsFunc(before, func(old note) bool { return old.id == n.id }) {
 			return false
 		}
@@ -118,7 +122,7 @@ func (p Pending) forgetOvertaken(before []note, changes []*Change, results []Res
 			if !change.InDoubt {
 				after = results[i].Receipt.Index + 1
 			}
-			if n.overtakenBy(change, after) {
+			if n.overtakenBy(change, after) || n.Stamp.Less(change.Stamp) && c.refiles(ctx, change.Change, n.Op) {
 				return true
 			}
 		}

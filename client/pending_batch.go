@@ -3,27 +3,43 @@ package client
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"path/filepath"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/durable"
 )
 
-const batchExt = ".batch"
+// A BatchKind says who noted a Batch, and ends its file's name. Only its writer knows whether a batch may be sent again.
+type BatchKind string
+
+// The kinds of Batch.
+const (
+	OfSync      BatchKind = ".batch"
+	OfReconcile BatchKind = ".steps"
+	OfBundle    BatchKind = ".bundle"
+)
 
 // A Batch is a note of changes that were sent together, and may yet be saved. It has no documents.
 type Batch struct {
 	Changes []*entry.Change
 	path    string
+	kind    BatchKind
 }
 
-// KeepBatch notes that changes, of which there is at least one, are about to be sent.
+// KeepBatch notes a sync's changes, which a later sync may send again.
 func (p Pending) KeepBatch(changes []*entry.Change) (*Batch, error) {
+	return p.KeepBatchOf(OfSync, changes)
+}
+
+// KeepBatchOf notes that changes, of which there is at least one, are about to be sent.
+func (p Pending) KeepBatchOf(kind BatchKind, changes []*entry.Change) (*Batch, error) {
 	if err := durable.Reporting.MkdirAll(p.dir, 0o700); err != nil {
 		return nil, err
 	}
 	// Two runs can make the very same change, and neither may end the other's note.
-	b := &Batch{path: filepath.Join(p.dir, changes[0].ID().Short()+"-"+rand.Text()+batchExt)}
+	b := &Batch{path: filepath.Join(p.dir, changes[0].ID().Short()+"-"+rand.Text()+string(kind)), kind: kind}
 	return b, b.Replace(changes)
 }
 
@@ -47,22 +63,37 @@ func (b *Batch) Replace(changes []*entry.Change) error {
 	return durable.Reporting.WriteFile(b.path, file, 0o600)
 }
 
-// Batches returns the batches that are noted.
-func (p Pending) Batches() (batches []*Batch, err error) {
-	paths, err := p.list(batchExt)
-	if err != nil {
-		return nil, err
-	}
-	for _, path := range paths {
-		changes, err := durable.Load(path, parseBatch)
+// Batches returns those that KeepBatch has noted.
+func (p Pending) Batches() ([]*Batch, error) { return p.BatchesOf(OfSync) }
+
+// BatchesOf returns the batches of these kinds that are noted.
+func (p Pending) BatchesOf(kinds ...BatchKind) (batches []*Batch, _ error) {
+	for _, kind := range kinds {
+		paths, err := p.list(string(kind))
 		if err != nil {
-			return nil, unreadNote(err)
+			return nil, err
 		}
-		if len(changes) > 0 {
-			batches = append(batches, &Batch{Changes: changes, path: path})
+		for _, path := range paths {
+			changes, err := durable.Load(path, parseBatch)
+			if err != nil {
+				return nil, unreadNote(err)
+			}
+			if len(changes) > 0 {
+				batches = append(batches, &Batch{changes, path, kind})
+			}
 		}
 	}
 	return batches, nil
+}
+
+func (p Pending) forgetInBundles(settled map[entry.ID]bool) error {
+	bundles, err := p.BatchesOf(OfBundle)
+	for _, b := range bundles {
+		if left := slices.DeleteFunc(b.Changes, func(change *entry.Change) bool { return settled[change.ID()] }); len(left) < len(b.Changes) {
+			err = errors.Join(err, b.Replace(left))
+		}
+	}
+	return err
 }
 
 func parseBatch(file []byte) (changes []*entry.Change, err error) {

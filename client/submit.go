@@ -116,7 +116,7 @@ func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
 func (c *Client) submitInBatches(ctx context.Context, changes []*Change, send func(context.Context, []*write)) []Result {
 	noted, _ := c.Pending().notes() // as for forgetOvertaken below
 	results := sendInBatches(ctx, changes, send)
-	_ = c.Pending().forgetOvertaken(noted, changes, results) // the outcomes stand, and Settle reports such a failure
+	_ = c.forgetOvertaken(ctx, noted, changes, results) // the outcomes stand, and Settle reports such a failure
 	return results
 }
 

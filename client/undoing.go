@@ -23,11 +23,8 @@ func (c *Client) WrittenOver(ctx context.Context, saved *Change, index uint64) (
 
 // LaterWrite is WrittenOver among the entries that count. It returns the entry, or nil.
 func (c *Client) LaterWrite(ctx context.Context, saved *Change, index uint64, counts func(history.Item) bool) (*history.Item, error) {
-	if numbers, ofNumbers := entry.Addresses(saved.Op); ofNumbers {
-		return c.laterWriteIn(ctx, history.Subject{Range: numbers}, saved, index, counts)
-	}
-	for _, party := range saved.Parties() {
-		if later, err := c.laterWriteIn(ctx, history.Subject{Holder: party}, saved, index, counts); later != nil || err != nil {
+	for _, subject := range subjectsOf(saved) {
+		if later, err := c.laterWriteIn(ctx, subject, saved, index, counts); later != nil || err != nil {
 			return later, err
 		}
 	}

@@ -13,6 +13,8 @@
 
 Tabs hold one Web Lock from the last check to the outcome. One lock for each record was considered, but holders' fields, roles and routes race too, and a person sends few changes.
 
+The lock ends with its tab, or with an unknown outcome, so the page also [asks the memory](one-overtaking.md#unsettled-changes) what is still on its way.
+
 **A wrong guess.** Effects seemed not to depend on signatures. A manager's signature lifts the warning of a lockout, so the comparison refused a sound change. A copy of the draft is now signed and read first, and the unsigned one is checked after it.
 
 **Cost.** Review, signature and sending each draft once more, and sending reads one more review. That is a few lookups each, and was not timed.

@@ -96,8 +96,10 @@ func contactEraseCommand() *cobra.Command {
 		holder, contact := d.contact(d.args[0], d.args[1])
 		if contact.Details.Hash.IsZero() {
 			d.Fail(fmt.Errorf("contact %s has no personal data on file", contact.Key))
-			return nil
 		}
-		return &entry.Erase{Holder: holder, Index: contact.Details.Index, Document: contact.Details.Hash}
+		d.readsDetails = true
+		op := &entry.Erase{Holder: holder, Index: contact.Details.Index, Document: contact.Details.Hash}
+		d.givenDetails(op)
+		return op
 	})
 }

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +31,8 @@ type drafting struct {
 	differs bool
 	// overtaken is set if a later change of unknown outcome may have written over earlier.
 	overtaken bool
+	// readsDetails is set if the operation names whichever details the contact has now.
+	readsDetails bool
 	// matched is how far into the body of earlier the values given so far reach.
 	matched int
 }
@@ -79,12 +79,25 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 		}
 	}
 	op := build(d)
-	if d.Keeps && d.Err == nil && f.out == "" {
+	// The checks see the registry, and not what this memory has on its way there. That matters if they
+	// fail, or if the operation rests on what they found. Any other is sent, and outranks the earlier one.
+	unlessAwaited := func(failure error) error {
+		if _, offline := errors.AsType[*client.UnavailableError](failure); offline || op == nil || d.Head == nil || f.afresh && failure == nil {
+			return failure
+		}
+		return s.unlessAwaited(d.Client.DraftAt(d.Head, op), failure)
+	}
+	if d.Err == nil && f.out == "" && (createsOnly(d.Keeps, op) || d.readsDetails) {
 		endTurn, err := d.Client.Pending().TakeTurnAt(d.Ctx, op, func() {})
 		if err != nil {
 			return err
 		}
 		defer endTurn()
+		if !d.isSettling() {
+			if err := unlessAwaited(nil); err != nil {
+				return err
+			}
+		}
 	}
 	// Only the command's files tell a new request. The operation also differs
 	// once the registry has moved on, as when the numbers have a new holder.
@@ -92,10 +105,10 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 		s.change, d.Err = d.sign(op)
 	}
 	if d.earlier != nil && s.change == nil {
-		return d.sendAgain(s)
+		return d.sendAgain(s, op)
 	}
 	if d.Err != nil {
-		return d.unlessAwaited(op, d.Err)
+		return unlessAwaited(d.Err)
 	}
 	if f.out != "" {
 		if err := d.Client.ProveParties(d.Ctx, client.Bundle{s.change}); err != nil {
@@ -105,36 +118,13 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 	}
 	err = s.run(nil)
 	if sent, ok := errors.AsType[writeError](err); ok && client.OutcomeOf(sent.error) == api.Refused {
-		return d.unlessAwaited(op, err)
+		return unlessAwaited(err)
 	}
 	return err
 }
 
-// unlessAwaited turns a command's failure into an unknown outcome, if what it was to undo may still arrive.
-func (d *drafting) unlessAwaited(op entry.Op, failure error) error {
-	if !undoes(op) {
-		return failure
-	}
-	path, earlier := d.Client.Pending().Awaiting(op)
-	if earlier == nil {
-		return failure
-	}
-	return writeError{&client.UnknownError{Change: earlier, Cause: fmt.Errorf("%s; but an earlier change may still arrive: %s. Settle it with `%s`, and then run this command again",
-		failure.Error(), earlier.Op, output.CommandLine("change", "submit", path))}}
-}
-
-// undoes reports whether op takes something away. A drafting that failed may have left any kind of nil.
-func undoes(op entry.Op) bool {
-	switch op := op.(type) {
-	case *entry.RecordOp:
-		return op != nil && (op.Action == entry.CodeDeleteRecord || slices.Contains(slices.Collect(maps.Values(op.Fields.Map())), ""))
-	case *entry.SetRole:
-		return op != nil && !op.Grant
-	case *entry.RemoveContact:
-		return op != nil
-	}
-	return false
-}
+// createsOnly reports whether op is a creation that is meant to take nothing from what exists.
+func createsOnly(keeps bool, op entry.Op) bool { return keeps && op.Code() != entry.CodeTransfer }
 
 // isSettling reports whether the command only asks what became of its earlier run.
 func (d *drafting) isSettling() bool { return d.earlier != nil && !d.differs && !d.overtaken }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -10,9 +11,14 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/registry/reconcile"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
@@ -21,6 +27,8 @@ import (
 type chore struct {
 	line, undo string
 	stands     func(*desk) bool
+	// beside is the same key's change next to it, and back what that key must not be told of while the chore may still arrive.
+	beside, back string
 }
 
 func choresOf(n int) []chore {
@@ -28,12 +36,17 @@ func choresOf(n int) []chore {
 		return func(d *desk) bool { return fieldsAt(d.View().State, kind, numbers)[field] == value }
 	}
 	block, clerk := fmt.Sprintf("10.1.%d.0/24", n), fmt.Sprint("clerk", n)
+	zone := fmt.Sprintf("10.1.%d.0/24", 100+n)
 	return []chore{
 		{"contact add ALICE " + clerk + ".key", "contact remove ALICE " + clerk + ".key", func(d *desk) bool {
 			return d.View().State.Contact(d.alice, trusttest.Key(clerk).Public()).Live
-		}},
-		{"record create " + block + " netname=MINE", "record edit " + block + " netname=THEIRS", record(entry.KindAssignment, block, "netname", "MINE")},
-		{fmt.Sprint("route add 10.1.0.0/16 AS", 64500+n), fmt.Sprint("route remove 10.1.0.0/16 AS", 64500+n), record(entry.KindHolding, "10.1.0.0/16", fmt.Sprint("route-as", 64500+n), "max-length 16")},
+		}, "contact add ALICE other" + clerk + ".key", "contact revoke ALICE " + clerk + ".key edit"},
+		{"record create " + block + " netname=MINE", "record edit " + block + " netname=THEIRS", record(entry.KindAssignment, block, "netname", "MINE"),
+			"route add " + block + " AS1", "record create " + block + " descr=Other"},
+		{"route reverse " + zone + " ns.example.net", "route reverse " + zone + " ns.example.org", record(entry.KindHolding, zone, routes.FieldNameServers, "ns.example.net"),
+			"route add " + zone + " AS1", "route reverse " + zone + " none"},
+		{fmt.Sprint("route add 10.1.0.0/16 AS", 64500+n), fmt.Sprint("route remove 10.1.0.0/16 AS", 64500+n), record(entry.KindHolding, "10.1.0.0/16", fmt.Sprint("route-as", 64500+n), "max-length 16"),
+			fmt.Sprint("route add 10.1.0.0/16 AS", 64600+n), fmt.Sprint("route remove 10.1.0.0/16 AS", 64500+n)},
 	}
 }
 
@@ -61,6 +74,16 @@ func (d *desk) lose(line string, arrives bool) {
 	}
 }
 
+// awaits requires that a command names a change which may still arrive, exits 3, and saves nothing.
+func (d *desk) awaits(line string) {
+	d.t.Helper()
+	size := d.View().Tree.N
+	said, err := d.try(line)
+	if failure, ok := errors.AsType[writeError](err); !ok || failure.ExitCode() != output.StatusUnknown || !strings.Contains(said, "may still arrive") || d.View().Tree.N != size {
+		d.t.Fatalf("%s does not wait for the earlier change:\n%s", line, said)
+	}
+}
+
 func TestNoCommandTakesEffectTwiceOrUndoesAColleague(t *testing.T) {
 	testenv.Slow(t)
 	for seed := range uint64(6) {
@@ -81,7 +104,13 @@ func TestNoCommandTakesEffectTwiceOrUndoesAColleague(t *testing.T) {
 				if fresh = fresh[1:]; rng.IntN(3) == 0 {
 					d.must(next.line + mine)
 				} else {
-					d.lose(next.line+mine, rng.IntN(3) > 0)
+					arrives := rng.IntN(2) == 0
+					if d.lose(next.line+mine, arrives); !arrives {
+						d.awaits(next.back + mine)
+					}
+					if rng.IntN(2) == 0 {
+						d.must(next.beside + mine)
+					}
 					unknown = append(unknown, next)
 				}
 				continue
@@ -98,11 +127,83 @@ func TestNoCommandTakesEffectTwiceOrUndoesAColleague(t *testing.T) {
 			if (stood || undone[c.line]) && d.View().Tree.N != size {
 				t.Fatalf("seed %d: %s made a second change:\n%s", seed, c.line, said)
 			}
-			// A lost request may be refused for what has been written since, and must then not succeed.
-			if stands := c.stands(d); stands != (err == nil) || undone[c.line] && stands {
+			if stands := c.stands(d); stands != (err == nil) || undone[c.line] == stands {
 				t.Fatalf("seed %d: %s ends with %v, and its effect stands: %v\n%s", seed, c.line, err, stands, said)
 			}
 			unknown = append(unknown[:i], unknown[i+1:]...)
 		}
+	}
+}
+
+func TestACommandSeesEveryKindOfNote(t *testing.T) {
+	d := newDesk(t)
+	t.Chdir(d.dir) // where a change of unknown outcome is left
+	const mine = " --key ALICE.key"
+	d.write("details", []byte("private"))
+	d.write("rows.csv", []byte("range,netname\n10.1.9.0/24,WRONG\n"))
+	d.must("contact add ALICE clerk.key" + mine)
+	d.must("record create 10.1.9.0/24 descr=Other --out creation.change" + mine)
+	d.must("route add 10.1.21.0/24 AS666 --out route.change" + mine)
+	d.must("change bundle route.change --out bundle.change")
+	for _, c := range [][2]string{
+		{"contact details ALICE clerk.key details", "contact erase ALICE clerk.key"},
+		{"record sync ALICE rows.csv", "record delete 10.1.9.0/24"},
+		{"change submit bundle.change", "route remove 10.1.21.0/24 AS666"},
+	} {
+		d.lose(c[0]+mine, false)
+		d.awaits(c[1] + mine)
+	}
+	d.awaits("change submit creation.change")
+	for _, slip := range []string{"record create nonsense", "record delete 10.1.9.0/24 --at x", "route reverse nonsense none", "route reverse 10.1.21.0/24 -- -", "transfer nonsense --to NOBODY",
+		"contact grant ALICE clerk.key nonsense", "contact add NOBODY x.key", "holder set NOBODY x", "contact erase NOBODY clerk.key", "contact replace NOBODY x.key", "document erase ALICE x y"} {
+		d.refuses(slip + mine)
+	}
+	d.must("contact remove ALICE clerk.key" + mine) // a stolen key's removal waits for nothing
+	d.must("change submit bundle.change")
+	d.must("route remove 10.1.21.0/24 AS666" + mine)
+	if said, _ := d.try("route remove 10.1.21.0/24 AS666" + mine); strings.Contains(said, "may still arrive") {
+		t.Errorf("a settled bundle is still awaited: %s", said)
+	}
+}
+
+func TestAnErasureThatIsRunAgainErasesThePresentDetails(t *testing.T) {
+	for _, c := range []struct {
+		arrives bool
+		memory  string
+	}{{false, ""}, {true, ""}, {false, " --memory other"}} {
+		d := newDesk(t)
+		t.Chdir(d.dir)
+		const erase = "contact erase ALICE clerk.key --key ALICE.key"
+		d.write("old", []byte("old address"))
+		d.write("new", []byte("new address"))
+		d.must("contact add ALICE clerk.key --details old --key ALICE.key")
+		d.lose(erase, c.arrives)
+		d.must("contact details ALICE clerk.key new --key ALICE.key" + c.memory)
+		present := d.View().State.Contact(d.alice, keyOf("clerk")).Details
+		d.must(erase, (&entry.Erase{Holder: d.alice, Index: present.Index, Document: present.Hash}).String())
+	}
+}
+
+func TestASyncSendsNoStepOfAReconcile(t *testing.T) {
+	d := newDesk(t)
+	t.Chdir(d.dir)
+	d.must("record create 10.1.1.0/24 descr=Branch --key ALICE.key")
+	d.must("record edit 10.1.1.0/24 descr=Withdrawn --key ALICE.key --out step.change")
+	step, err := readDraft("step.change")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := client.Open(d.path("trust"), client.Options{Dir: d.path("memory"), Replicas: []string{d.down}, Timeout: 50 * time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if result := (reconcile.Noting{Client: c}).SubmitPatiently(t.Context(), step.Bundle)[0]; client.OutcomeOf(result.Err) != api.Unknown {
+		t.Fatal(result.Err)
+	}
+	d.write("rows.csv", []byte("range,descr\n10.1.1.0/24,Branch\n"))
+	size := d.View().Tree.N
+	if d.must("record sync ALICE rows.csv --key ALICE.key"); d.View().Tree.N != size {
+		t.Error("the sync has published the step")
 	}
 }

@@ -117,7 +117,7 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	if err != nil {
 		return err
 	}
-	notes, err := c.Pending().Batches() // before the state, so that a change which is saved in between shows in one or the other
+	notes, err := c.Pending().BatchesOf(client.OfReconcile, client.OfSync) // before the state, so that a change which is saved in between shows in one or the other
 	if err != nil {
 		return err
 	}

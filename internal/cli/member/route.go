@@ -99,7 +99,7 @@ func (d *routeDrafting) givenValues(values map[string]string) map[string]string 
 // unlessNothing returns values, but fails if they would only remove fields of which the main one is not there.
 func (d *routeDrafting) unlessNothing(main string, values map[string]string) map[string]string {
 	if d.Err == nil && values[main] == "" && d.routing.Record.Fields()[main] == "" {
-		d.Fail(fmt.Errorf("%s has nothing of the kind to remove", d.args[0]))
+		d.routing.Lacks(fmt.Errorf("%s has nothing of the kind to remove", d.args[0]))
 	}
 	return values
 }

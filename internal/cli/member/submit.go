@@ -33,16 +33,40 @@ type submission struct {
 
 // run sends the change. Objection is what the command's checks have against it, or nil.
 func (s *submission) run(objection error) error {
-	if err := checkReceipt(s.receipt); err != nil {
-		return err
-	}
-	output.SurviveClosedOutput()
-	s.isRerun = s.isRerun || s.change.InDoubt
-	result, err := sending.One(s.cmd.Context(), s.cmd.ErrOrStderr(), s.client, s.request, s.change, objection)
+	result, err := s.send(objection)
 	if err != nil {
 		return err
 	}
 	return s.report(result.Receipt, result.Err)
+}
+
+func (s *submission) send(objection error) (client.Result, error) {
+	if err := checkReceipt(s.receipt); err != nil {
+		return client.Result{}, err
+	}
+	output.SurviveClosedOutput()
+	s.isRerun = s.isRerun || s.change.InDoubt
+	return sending.One(s.cmd.Context(), s.cmd.ErrOrStderr(), s.client, s.request, s.change, objection)
+}
+
+// unlessAwaited returns failure, which may be nil, unless a change from this memory to the same thing as draft may still arrive.
+func (s *submission) unlessAwaited(draft *client.Change, failure error) error {
+	earlier, err := s.client.Awaited(s.cmd.Context(), s.request, draft)
+	if earlier == nil {
+		return errors.Join(failure, err)
+	}
+	says := "nothing was sent"
+	if failure != nil {
+		says = failure.Error()
+	}
+	how := map[client.BatchKind]string{
+		"":                 "with `" + output.CommandLine("change", "submit", earlier.Path) + "`",
+		client.OfSync:      "by running `cadastre record sync` again",
+		client.OfReconcile: "by running `cadastre reconcile` again",
+		client.OfBundle:    "by submitting its bundle again",
+	}[earlier.Kind]
+	return writeError{&client.UnknownError{Change: earlier.Change,
+		Cause: fmt.Errorf("%s; but an earlier change may still arrive: %s. Settle it %s, and then run this command again. If it can no longer arrive, remove %s", says, earlier.Op, how, earlier.Path)}}
 }
 
 // report tells the outcome. The note of a saved change goes only once its receipt and

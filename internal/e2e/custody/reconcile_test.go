@@ -163,7 +163,7 @@ func TestReconcilingIsNotDoneWhileAnEarlierRequestCanStillArrive(t *testing.T) {
 	dump(1, 666)
 	s.run(3, command+" --timeout 1s --replica "+front)
 	dump(1)
-	s.run(3, command, "can still be saved", `remove \S+\.batch`)
+	s.run(3, command, "can still be saved", `remove \S+\.steps`)
 	s.run(0, "export --format vrp", "!666,")
 	late := site.Must(http.NewRequestWithContext(s.Context(), http.MethodPost, s.Replicas[0].URL+api.PathSubmit, bytes.NewReader(*held.Load())))
 	late.Header.Set("Content-Type", "application/json")

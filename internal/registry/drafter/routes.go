@@ -14,9 +14,9 @@ import (
 type Routing struct {
 	d *Drafter
 	// Record is set by Open.
-	Record     *draft.Record
-	holder     string
-	lacksRoute bool
+	Record    *draft.Record
+	holder    string
+	isLacking bool
 }
 
 // Routing acts for the named holder, or else for whoever holds the numbers.
@@ -36,12 +36,20 @@ func (r *Routing) Open(numbers number.Range) routes.Data {
 
 // Write gives fields of the record that was opened new values. If there was nothing to remove, drafting has failed, and the result says what was meant.
 func (r *Routing) Write(values map[string]string) entry.Op {
-	if r.d.Err != nil && !r.lacksRoute {
+	if r.d.Err != nil && !r.isLacking {
 		return nil
 	}
 	op, err := r.Record.Write(values)
-	r.d.Fail(err)
+	if r.d.Fail(err); err != nil {
+		return nil
+	}
 	return op
+}
+
+// Lacks fails because the record that was opened has nothing to remove.
+func (r *Routing) Lacks(err error) {
+	r.isLacking = r.d.Err == nil
+	r.d.Fail(err)
 }
 
 // ASN reads an AS number.
@@ -61,8 +69,7 @@ func (r *Routing) Add(prefix, origin string, maxLength int) map[string]string {
 func (r *Routing) Remove(prefix, origin string, maxLength int) map[string]string {
 	route, all := r.route(prefix, origin, maxLength)
 	if !slices.ContainsFunc(all, func(has routes.Route) bool { return has == route || maxLength == 0 && has.Origin == route.Origin }) {
-		r.lacksRoute = r.d.Err == nil
-		r.d.Fail(precheck.Stopf("there is no %s", route).Then("; to see what there is, run: cadastre lookup " + route.Prefix.String()))
+		r.Lacks(precheck.Stopf("there is no %s", route).Then("; to see what there is, run: cadastre lookup " + route.Prefix.String()))
 	}
 	return map[string]string{route.Field(): ""}
 }

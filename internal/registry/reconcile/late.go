@@ -28,7 +28,7 @@ func (n Noting) SubmitPatiently(ctx context.Context, changes []*client.Change) [
 	for _, change := range changes {
 		noted = append(append(noted, change.Pages...), change.Change)
 	}
-	note, err := n.Pending().KeepBatch(noted)
+	note, err := n.Pending().KeepBatchOf(client.OfReconcile, noted)
 	if err != nil {
 		return slices.Repeat([]client.Result{{Err: fmt.Errorf("it was not sent, since it could not be noted: %w", err)}}, len(changes))
 	}

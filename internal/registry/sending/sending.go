@@ -107,15 +107,22 @@ func Sift(ctx context.Context, notes io.Writer, c *client.Client, b client.Bundl
 func Sifted(ctx context.Context, c *client.Client, b client.Bundle, results []client.Result) (map[api.Outcome]client.Bundle, error) {
 	var sent client.Bundle
 	var ids []entry.ID
+	var noted []*entry.Change
 	var places []int
 	for i, change := range b {
 		if results[i].Err == nil {
 			sent, ids, places = append(sent, change), append(ids, change.ID()), append(places, i)
+			noted = append(noted, change.Change)
 		}
 	}
 	precheck.PutApprovalsLast(ctx, c, sent)
 	if err := c.Pending().KeepIDs(ids); err != nil {
 		return nil, err
+	}
+	if len(noted) > 0 { // for the checks of other commands
+		if _, err := c.Pending().KeepBatchOf(client.OfBundle, noted); err != nil {
+			return nil, err
+		}
 	}
 	byOutcome := map[api.Outcome]client.Bundle{}
 	for n, result := range c.SubmitPatiently(ctx, sent) {

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/drafter"
 )
@@ -62,4 +63,22 @@ func (d *Desk) checkUnmoved(ctx context.Context, of *draft) error {
 		return errors.New("nothing was sent, since the registry has changed what this would do: read it again")
 	}
 	return err
+}
+
+// checkNoneAwaited fails if a draft that was never sent would write over a change which is still on its way, and so was in no form or review.
+// Taking a key or a role away waits for nothing, since the key may be stolen.
+func (d *Desk) checkNoneAwaited(ctx context.Context, of *draft) error {
+	if of.wasSent() || !slices.ContainsFunc(of.changes, func(change *client.Change) bool { return !restrains(change.Op) }) {
+		return nil
+	}
+	earlier, err := d.client.Awaited(ctx, of.request, of.changes...)
+	if earlier != nil {
+		return fmt.Errorf("nothing was sent, since this browser has sent another change to the same thing, whose outcome is unknown: %s. Settle that one first", earlier.Op)
+	}
+	return err
+}
+
+func restrains(op entry.Op) bool {
+	role, ofRole := op.(*entry.SetRole)
+	return ofRole && !role.Grant || op.Code() == entry.CodeRemoveContact || op.Code() == entry.CodeBindKeys
 }

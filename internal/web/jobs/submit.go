@@ -98,6 +98,9 @@ func (d *Desk) send(ctx context.Context, of *draft, changes client.Bundle, drop 
 	if err := precheck.UnlessDecided(ctx, c, changes[0], d.checkUnmoved(ctx, of)); err != nil {
 		return nil, err
 	}
+	if err := precheck.UnlessDecided(ctx, c, changes[0], d.checkNoneAwaited(ctx, of)); err != nil {
+		return nil, err
+	}
 	switch {
 	case of.isClaim:
 		_, objection := d.checkClaim(ctx, changes)

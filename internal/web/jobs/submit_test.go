@@ -125,3 +125,23 @@ func TestASaleThatIsSavedSaysSoInItsReview(t *testing.T) {
 	p.submit(draft, "saved")
 	shows(t, p.review(draft).Logged, "needs no more signatures")
 }
+
+func TestATabSendsNothingOverAChangeThatIsOnItsWay(t *testing.T) {
+	s := newScene(t)
+	alice := s.as("ALICE")
+	record := func(action, field string) string {
+		draft := alice.draft("draftRecord", RecordRequest{Asked: alice.asked(), Action: action, Range: "10.1.0.0/28", Fields: pairs(field)})
+		alice.sign(draft)
+		return draft
+	}
+	alice.submit(record("create", "netname=CAFE"), "saved")
+	alice.lose(record("edit", "descr=First"), false)
+	request, _ := json.Marshal(SubmitRequest{DraftRequest: DraftRequest{record("edit", "descr=Second")}})
+	size := s.View().Tree.N
+	_, err := alice.calls.Run(t.Context(), "submit", request)
+	if err == nil || s.View().Tree.N != size {
+		t.Fatal("the second edit is sent")
+	}
+	shows(t, err.Error(), "Settle that one first")
+	alice.submit(alice.unsettled(1)[0].Draft, "saved")
+}
