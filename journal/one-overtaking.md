@@ -22,6 +22,6 @@ A tester found that "a rerun then settles" was a wrong guess: the leader bars an
 | For a stuck rerun, prove that the old change can never be saved | Not built. It would predict the leader for each operation. |
 | Send the same operation with a new stamp, and keep the old note unless that is taken | Chosen. The saved change is itself what keeps the old one out. |
 
-**Cost.** Those commands read the memory's notes, and one history for each note that they cross. A bundle is noted whole. Neither was timed.
+**Cost.** Those commands read the memory's notes, and one history for each note that they cross. A bundle is noted whole. A creation holds a sync's turn from its last checks to its note, so it waits for a running sync, and parallel creations make those checks one at a time. None of this was timed.
 
-**What is left.** `record create` and `record sync` take different turns, so they can still mix a record if each checks before the other has noted its change. The page does not redraft a stuck change: the member forgets it, and drafts again. That a history is complete is the replicas' word.
+**What is left.** The page does not redraft a stuck change: the member forgets it, and drafts again. That a history is complete is the replicas' word.

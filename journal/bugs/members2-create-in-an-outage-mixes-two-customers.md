@@ -8,6 +8,6 @@
 
 **Cause.** The turn ended with the process, and the second creation read only the last checkpoint.
 
-**Fix.** In its turn a creation asks [`Client.Awaited`](../one-overtaking.md#unsettled-changes), and exits 3 if another is on its way. So do `contact add`, and `change submit` of a creation.
+**Fix.** In its turn a creation asks [`Client.Awaited`](../one-overtaking.md#unsettled-changes), and exits 3 if another is on its way. So do `contact add`, and `change submit` of a creation. A sync could mix a record with a creation too, and now cannot plan between that one's checks and its note.
 
-**Test.** `TestNoCommandTakesEffectTwiceOrUndoesAColleague` and `TestACommandSeesEveryKindOfNote`.
+**Test.** `TestNoCommandTakesEffectTwiceOrUndoesAColleague`, `TestACommandSeesEveryKindOfNote` and `TestNoSyncPlansBetweenACreationsChecksAndItsNote`.

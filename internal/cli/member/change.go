@@ -173,7 +173,7 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			change := d.Bundle[0]
 			s := submission{cmd: cmd, client: c, change: change, request: change.ID(), file: args[0], receipt: flags.receipt}
 			if createsOnly(change.Keeps, change.Op) && !change.InDoubt && !replace {
-				endTurn, err := c.Pending().TakeTurnAt(cmd.Context(), change.Op, func() {})
+				endTurn, err := s.takeTurn(change.Op)
 				if err != nil {
 					return err
 				}

@@ -88,7 +88,7 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 		return s.unlessAwaited(d.Client.DraftAt(d.Head, op), failure)
 	}
 	if d.Err == nil && f.out == "" && (createsOnly(d.Keeps, op) || d.readsDetails) {
-		endTurn, err := d.Client.Pending().TakeTurnAt(d.Ctx, op, func() {})
+		endTurn, err := s.takeTurn(op)
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -205,5 +206,30 @@ func TestASyncSendsNoStepOfAReconcile(t *testing.T) {
 	size := d.View().Tree.N
 	if d.must("record sync ALICE rows.csv --key ALICE.key"); d.View().Tree.N != size {
 		t.Error("the sync has published the step")
+	}
+}
+
+func TestNoSyncPlansBetweenACreationsChecksAndItsNote(t *testing.T) {
+	d := newDesk(t)
+	syncer, err := client.Open(d.path("trust"), client.Options{Dir: d.path("memory"), Replicas: []string{d.down}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer syncer.Close()
+	var mayPlan, atLastCheck, atSending atomic.Bool
+	d.behind(func(r *http.Request) {
+		ctx, giveUp := context.WithCancel(t.Context())
+		defer giveUp()
+		end, err := syncer.Pending().TakeTurn(ctx, giveUp)
+		if err == nil {
+			end()
+		}
+		if before := mayPlan.Swap(err == nil); r.URL.Path == api.PathSubmit {
+			atLastCheck.Store(before)
+			atSending.Store(err == nil)
+		}
+	})
+	if d.must("record create 10.1.1.0/24 netname=MINE --key ALICE.key"); atLastCheck.Load() || !atSending.Load() {
+		t.Errorf("a sync may plan during the checks: %t; once the change is noted: %t", atLastCheck.Load(), atSending.Load())
 	}
 }

@@ -29,6 +29,22 @@ type submission struct {
 	file, receipt string
 	// isRerun means that the change was sent before, and its outcome stayed unknown.
 	isRerun bool
+	// admitSyncs, if set, ends the turn that keeps a sync from planning before the change is noted.
+	admitSyncs func()
+}
+
+// takeTurn keeps other creators of op's object waiting until end is called. A sync waits only until the change is noted, since it reads the notes.
+func (s *submission) takeTurn(op entry.Op) (end func(), _ error) {
+	ctx, pending := s.cmd.Context(), s.client.Pending()
+	endAt, err := pending.TakeTurnAt(ctx, op, func() {})
+	if record, ok := op.(*entry.RecordOp); err != nil || !ok || record.Name.Kind != entry.KindAssignment {
+		return endAt, err
+	}
+	if s.admitSyncs, err = pending.TakeTurn(ctx, func() {}); err != nil {
+		endAt()
+		return nil, err
+	}
+	return func() { s.admitSyncs(); endAt() }, nil
 }
 
 // run sends the change. Objection is what the command's checks have against it, or nil.
@@ -46,6 +62,12 @@ func (s *submission) send(objection error) (client.Result, error) {
 	}
 	output.SurviveClosedOutput()
 	s.isRerun = s.isRerun || s.change.InDoubt
+	if s.admitSyncs != nil && objection == nil {
+		if err := s.client.Pending().Keep(s.request, s.change); err != nil {
+			return client.Result{}, err
+		}
+		s.admitSyncs()
+	}
 	return sending.One(s.cmd.Context(), s.cmd.ErrOrStderr(), s.client, s.request, s.change, objection)
 }
 
