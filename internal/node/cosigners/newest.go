@@ -1,6 +1,7 @@
 package cosigners
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"meridian.example/cadastre/trust"
@@ -12,9 +13,24 @@ type Newest struct{ chain atomic.Pointer[trust.Chain] }
 
 // Hear notes a verified chain.
 func (n *Newest) Hear(chain *trust.Chain) {
-	for old := n.chain.Load(); old == nil || old.Current().Number < chain.Current().Number; old = n.chain.Load() {
+	for old := n.chain.Load(); old == nil || supersedes(chain, old); old = n.chain.Load() {
 		n.chain.CompareAndSwap(old, chain)
 	}
+}
+
+// supersedes reports whether a chain is longer than old, or a rival with a later recovery. Either rival
+// may be the one that opened, and a recovery retires more keys.
+func supersedes(chain, old *trust.Chain) bool {
+	return cmp.Or(cmp.Compare(chain.Current().Number, old.Current().Number), cmp.Compare(lastRecovery(chain), lastRecovery(old))) > 0
+}
+
+// lastRecovery returns the number of the latest epoch that no upkeep opened.
+func lastRecovery(chain *trust.Chain) uint64 {
+	n := chain.Current().Number
+	for chain.Epoch(n).Record.Kind == trust.Upkeep {
+		n--
+	}
+	return n
 }
 
 // Or returns the chain that was heard of if it is longer than own, and else own. So of two rival records, the node's own counts.

@@ -101,3 +101,69 @@ func TestNoRetiredKeyCountsAtAReplica(t *testing.T) {
 		})
 	}
 }
+
+// rivalRecords fences the epoch, and returns two chains with a record for the next.
+func (g *registry) rivalRecords() (upkeep, recovery *trust.Chain) {
+	record := g.fenceForRotation()
+	upkeep, err := g.chain.Extend(record)
+	check(g.t, err)
+	rival := *record
+	rival.Kind, rival.Pool, rival.StateRoot, rival.Signatures = trust.Recovery, g.chain.Current().Record.Pool, trust.Hash{1}, nil
+	rival.Sign(trusteeKey)
+	recovery, err = g.chain.Extend(&rival)
+	check(g.t, err)
+	return upkeep, recovery
+}
+
+func TestAReplicaThatRestartsAmongOnlyItsPeersHearsOfTheirRecovery(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	details := entry.NewDocument([]byte("personal data"))
+	enrolment := g.save(0, g.enrol("ACME", details))
+	g.hold(enrolment)
+	_, recovery := g.rivalRecords()
+	g.stop(0)
+	g.silence("w1", "w2", "w3", "w4", "mirror")
+	g.at(1).heardOf.Hear(recovery)
+	g.at(2).heardOf.Hear(recovery)
+	g.start(0)
+	g.eventually("it takes its peers' word", func() bool { return g.at(0).knowsErasures() })
+	for _, key := range []*sig.PrivateKey{testKey("ACME"), logKey, operatorKey} {
+		if can := g.powers(key, enrolment, details); len(can) > 0 {
+			t.Errorf("the retired key %s can still %q", key.Public(), can)
+		}
+	}
+}
+
+func TestARivalUpkeepHidesNoRecovery(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	upkeep, recovery := g.rivalRecords()
+	g.at(0).heardOf.Hear(upkeep)
+	for _, w := range g.witnesses {
+		check(t, w.Store().Learn(trust.Bundle{Records: recovery.Records(1)}))
+	}
+	g.eventually("it hears of the recovery", g.at(0).knowsOfRecovery)
+	if g.at(0).heardOf.Hear(upkeep); !g.at(0).knowsOfRecovery() {
+		t.Error("the rival makes it forget the recovery")
+	}
+}
+
+func TestAnEditedPeerListKeepsAReplacementThroughARecovery(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	newcomer, swap := g.replaceThird()
+	seed, peers := g.recoverWithout(), slices.Clone(g.peers)
+	peers[2] = swap.New
+	g.startAmong(0, seed, peers)
+	g.startAmong(1, seed, peers)
+	g.eventually("a leader has heard the witnesses", func() bool {
+		l := g.at(g.leading()).leader.Load()
+		return l != nil && l.proven.Load()
+	})
+	g.eventually("the listed key is let in", func() bool { return g.letsIn(0, newcomer) })
+	if g.letsIn(0, g.keys[2]) {
+		t.Error("the key that the list leaves out is let in")
+	}
+}

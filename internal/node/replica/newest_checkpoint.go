@@ -25,6 +25,8 @@ const (
 type claim struct {
 	Note    *checkpoint.Signed `json:"note"`
 	Records []*trust.Record    `json:"records"`
+	// Later are the records beyond the checkpoint's epoch that the peer has heard of. They may retire keys.
+	Later []*trust.Record `json:"later,omitempty"`
 	// Serving means that the peer has made sure that it is not behind the witnesses.
 	Serving bool `json:"serving,omitempty"`
 	// Alone means that the peer answers no RDAP or WHOIS from this checkpoint, since its disk may be old.
@@ -51,6 +53,10 @@ func (c *cosigned) number() checkpoint.Number {
 func (c *cosigned) claim() claim { return claim{Note: c.note, Records: c.chain.Records(1)} }
 
 func (v *surveyor) verify(c claim, from uint64) (*offer, error) {
+	if len(c.Later) > 0 { // first, since an informed offer lets the replica serve documents
+		longer, _ := v.knownChain().Salvage(slices.Concat(c.Records, c.Later)...) // a bad record costs only its source
+		v.heardOf.Hear(longer)
+	}
 	if c.Note == nil {
 		return nil, errors.New("it has no checkpoint")
 	}
@@ -62,10 +68,12 @@ func (v *surveyor) verify(c claim, from uint64) (*offer, error) {
 	return o, err
 }
 
-// serveNewest takes the digest of the asker's latest record, or nothing. Peers ask every second, and a record can have megabytes.
+// serveNewest takes the digests of the latest records that the asker has followed and has heard of, or fewer.
+// Peers ask every second, and a record can have megabytes.
 func (r *readiness) serveNewest(w http.ResponseWriter, req *http.Request) {
-	var held trust.Hash
+	var held, heard trust.Hash
 	_, _ = io.ReadFull(req.Body, held[:]) // a short one is no record's
+	_, _ = io.ReadFull(req.Body, heard[:])
 	// These go before the checkpoint is read, so that they are of one no older.
 	vouches, alone := r.health().Vouches, r.isAlone() || !r.serving.Load()
 	known := r.known.Load()
@@ -75,6 +83,9 @@ func (r *readiness) serveNewest(w http.ResponseWriter, req *http.Request) {
 		if e.Digest == held {
 			c.Records = known.chain.Records(e.Number)
 		}
+	}
+	if newest := r.newestChain(); newest.Current().Digest != heard {
+		c.Later = newest.Records(known.chain.Current().Number)
 	}
 	writeJSON(w, c)
 }
@@ -102,11 +113,11 @@ func (v *surveyor) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 		best.served, best.informed = served, informed
 	}
 	var wg sync.WaitGroup
-	held := v.known.Load().chain.Current().Digest
+	held, heard := v.knownChain().Current().Digest, v.newestChain().Current().Digest
 	for _, id := range v.group.Others() {
 		wg.Go(func() {
 			var c claim
-			if reply, err := v.group.Client(id).Call(ctx, newestPath, held[:]); err == nil && bounded.JSON(reply, &c, nil) == nil {
+			if reply, err := v.group.Client(id).Call(ctx, newestPath, slices.Concat(held[:], heard[:])); err == nil && bounded.JSON(reply, &c, nil) == nil {
 				consider(c, id)
 			}
 		})

@@ -24,7 +24,7 @@ type progress struct {
 	// savedIn is the openedIn of the newest round that was saved here.
 	savedIn    atomic.Pointer[lead.Moment]
 	roundTimes atomic.Pointer[lead.RoundTimes]
-	// heardOf has the records that the trust file or the cosigners have shown. They may hold a recovery, which the line never follows.
+	// heardOf has the records that the trust file, the cosigners or the peers have shown. They may hold a recovery, which the line never follows.
 	heardOf cosigners.Newest
 }
 
