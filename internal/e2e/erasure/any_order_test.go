@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -27,9 +28,9 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// A backup has every document, so each can come back. One is served exactly if every erasure of it that
-// the log, an audit or the trustees' statement still shows has been voided.
-func TestADocumentIsServedExactlyIfEveryKnownErasureOfItWasVoided(t *testing.T) {
+// A backup has every document, so each can come back. One is erased, or in the recovery's order, exactly if the
+// log, an audit or the trustees' statement still shows an erasure of it that has not been voided.
+func TestEveryKnownErasureStandsOrIsDraftedAgainUnlessItWasVoided(t *testing.T) {
 	testenv.Slow(t)
 	for seed, losses := range [][]loss{{cut, nothing}, {hole, cut}, {nothing, hole}} {
 		t.Run(fmt.Sprint(losses), func(t *testing.T) {
@@ -274,7 +275,7 @@ func (w *world) recoverAtAnyLoss(ruling map[string]any, flags []string) int {
 
 // compare asks for the documents that must be served first, so that the replica has fetched what it is going to.
 func (w *world) compare() {
-	c := w.Client()
+	c, order := w.Client(), site.Must(durable.Load(filepath.Join(w.AuditDir, "erasures.change"), client.ParseBundle))
 	isServed := func(p *person) bool {
 		_, err := c.Document(w.t.Context(), p.erase.Index, p.erase.Document, p.key)
 		return err == nil
@@ -285,7 +286,11 @@ func (w *world) compare() {
 		}
 	}
 	for _, p := range w.people {
-		if (p.logged != nil || p.isOwed) && isServed(p) {
+		isDrafted := slices.ContainsFunc(order, func(c *client.Change) bool { return *c.Op.(*entry.Erase) == *p.erase })
+		if isDrafted != (p.isOwed && p.logged == nil) {
+			w.Errorf("the order has the document of entry %d: %t", p.erase.Index, isDrafted)
+		}
+		if p.logged != nil && isServed(p) {
 			w.Errorf("the replica serves the erased document of entry %d", p.erase.Index)
 		}
 	}

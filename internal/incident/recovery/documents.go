@@ -147,7 +147,8 @@ func (d *documentsLeft) reopenPatiently(ctx context.Context, result *audit.Resul
 func (d *documentsLeft) seekIn(ctx context.Context, result *audit.Result, in reach) (_ *audit.Result, err error) {
 	f := result.Findings
 	d.lost, err = d.findLostErasures(ctx, result)
-	if err != nil || !f.DocumentsPending && f.DocumentsUnread == 0 {
+	// Earlier runs left the documents of a declined order out of the seed.
+	if err != nil || !f.DocumentsPending && f.DocumentsUnread == 0 && !d.dir.has(declinedFile) {
 		return result, err
 	}
 	d.log.Printf("checking the remaining documents")

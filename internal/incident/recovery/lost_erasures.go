@@ -22,7 +22,6 @@ import (
 	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/node/mirror"
 	"meridian.example/cadastre/internal/provenlog"
-	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/erasure"
 	"meridian.example/cadastre/rules"
@@ -30,15 +29,15 @@ import (
 )
 
 // Nodes delete only what the log erases. If a recovery gives up an erasure's entry, a mirror or a backup still has the
-// document. But an audit in this directory may have seen that erasure, or the trustees may have passed it on. The seed then
-// has the new nodes withhold the document, and the recovery drafts an order to erase it again, and is unfinished until that is saved.
+// document. But an audit in this directory may have seen that erasure, or the trustees may have passed it on. The recovery then
+// drafts an order to erase it again, and is unfinished until that is saved. Until then replicas may serve it (journal/lost-erasures.md).
 // No node's own list of erasures counts, since an intruder could hide every document with one.
 
 // lostErasuresFile is that order. It is not signed with the record, since the trustees must judge erasures by keys that they now rule stolen.
 const lostErasuresFile = "erasures.change"
 
-// withheldFile is the list of those documents, within a seed.
-var withheldFile = filepath.Join(archive.DocumentDir(""), document.WithheldName)
+// declinedFile is the name that the operator gives that order, if its documents are to stay.
+const declinedFile = "erasures.declined"
 
 // lostErasures are the documents that are to be erased again.
 type lostErasures map[document.Key]*client.Change
@@ -57,54 +56,54 @@ type erasureSearch struct {
 	// chain has at least the epoch that the record closes.
 	chain   *trust.Chain
 	mirrors []string
-	// The mirrors have patience to answer, but only grace once a quorum has.
-	patience, grace time.Duration
-}
-
-// withholdLost lists such documents in the seed in dir. That cannot wait until writes have resumed: a new replica fetches them at once.
-func (w *seedWriter) withholdLost(ctx context.Context, fenced *trust.Chain, record *trust.Record, result *audit.Result, dir string) error {
-	search := erasureSearch{
-		dir: w.dir, log: w.log, record: record, chain: fenced, patience: w.options.patience(), grace: documentsGrace,
-		mirrors: urlsOf(fenced.Current().Config.Mirrors.Members, w.options.Sources.SkipMirrors),
-	}
-	lost, err := search.run(ctx, result)
-	if err != nil {
-		return err
-	}
-	return document.WriteWithheld(archive.DocumentDir(dir), lost.keys())
+	// patience is the time that the mirrors have to answer.
+	patience time.Duration
 }
 
 // findLostErasures drafts the order, or adds to an earlier run's, which may have heard from other mirrors.
 func (d *documentsLeft) findLostErasures(ctx context.Context, result *audit.Result) (lostErasures, error) {
-	drafted, err := durable.Load(d.dir.path(lostErasuresFile), client.ParseBundle)
+	drafted, err := d.dir.readOrder(lostErasuresFile)
 	if err != nil {
 		return nil, fmt.Errorf("%w: delete that file, to have it drafted again", err)
 	}
 	search := erasureSearch{
-		dir: d.dir, log: d.log, record: d.opened.record, chain: d.nodes.chain(), patience: d.options.patience(), grace: d.options.patience(),
+		dir: d.dir, log: d.log, record: d.opened.record, chain: d.nodes.chain(), patience: d.options.patience(),
 		mirrors: slices.Compact(slices.Sorted(slices.Values(d.nodes.allMirrors()))),
 	}
 	lost, err := search.run(ctx, result)
 	if err != nil {
 		return nil, err
 	}
-	for _, change := range drafted { // which may have signatures
-		if op, erases := change.Op.(*entry.Erase); erases {
-			lost[erasure.Named(op)] = change
-		}
+	declined, err := d.dir.readOrder(declinedFile)
+	if err != nil {
+		return nil, err
 	}
+	maps.DeleteFunc(lost, func(k document.Key, _ *client.Change) bool { return declined[k] != nil })
+	maps.Copy(lost, drafted) // which may have signatures
 	if len(lost) <= len(drafted) {
 		return lost, nil
 	}
 	return lost, d.writeOrder(lost)
 }
 
+// readOrder returns the erasures in a file, which need not exist.
+func (d directory) readOrder(name string) (lostErasures, error) {
+	bundle, err := durable.Load(d.path(name), client.ParseBundle)
+	order := lostErasures{}
+	for _, change := range bundle {
+		if op, erases := change.Op.(*entry.Erase); erases {
+			order[erasure.Named(op)] = change
+		}
+	}
+	return order, err
+}
+
 // signs are what shows that a document was erased.
 type signs struct {
 	// marks are those that an audit saw.
 	marks []rules.Mark
-	// passedOn says that a statement names it, which can erase only personal data. withheld says that a seed here lists it.
-	passedOn, withheld bool
+	// passedOn says that a statement names it, which can erase only personal data. drafted says that the last recovery's order does.
+	passedOn, drafted bool
 }
 
 // run drafts an order for each such document. result is the record's audit.
@@ -116,8 +115,8 @@ func (s erasureSearch) run(ctx context.Context, result *audit.Result) (lostErasu
 		}
 		return known[k]
 	}
-	for _, k := range s.withheldBefore() {
-		of(k).withheld = true
+	for k := range s.draftedBefore() {
+		of(k).drafted = true
 	}
 	if s.record.GivesUp() {
 		for _, m := range s.seenAndNotVoided(f) {
@@ -162,7 +161,7 @@ func (s *signs) order(k document.Key, marks []rules.Mark, isSetAside bool) *entr
 	i := slices.IndexFunc(marks, func(m rules.Mark) bool {
 		return slices.Contains(s.marks, m) || s.passedOn && m.Kind == rules.MarkErased
 	})
-	if i < 0 && (!s.withheld || len(marks) == 0) {
+	if i < 0 && (!s.drafted || len(marks) == 0) {
 		return nil
 	}
 	op := &entry.Erase{Holder: marks[max(i, 0)].Holder, Index: k.Index, Document: k.Hash}
@@ -185,17 +184,13 @@ func (s erasureSearch) closedEpochs() (epochs []uint64) {
 	}
 }
 
-// withheldBefore returns what the last recovery's seed here withholds, and this one's, if it is written.
-func (s erasureSearch) withheldBefore() (keys []document.Key) {
-	last := s.dir.path(fmt.Sprint(keptPrefix, slices.Min(s.closedEpochs())))
-	for _, home := range []string{last, string(s.dir)} {
-		listed, err := document.ReadWithheld(archive.DocumentDir(filepath.Join(home, workdir.SeedDir)))
-		if err != nil {
-			s.log.Printf("WARNING: documents whose erasure was given up may be served again: %v", err)
-		}
-		keys = append(keys, listed...)
+// draftedBefore returns the order of the last recovery here, which may never have been saved.
+func (s erasureSearch) draftedBefore() lostErasures {
+	order, err := s.dir.readOrder(filepath.Join(fmt.Sprint(keptPrefix, slices.Min(s.closedEpochs())), lostErasuresFile))
+	if err != nil {
+		s.log.Printf("WARNING: the last recovery's order to erase documents again is left out: %v", err)
 	}
-	return keys
+	return order
 }
 
 // seenAndNotVoided returns the marks of the erasures that were valid in the last audit here before the loss, but for those that f quarantines.
@@ -231,7 +226,7 @@ func (s erasureSearch) passedOnAndGivenUp(ctx context.Context) map[document.Key]
 	defer cancel()
 	closed := &s.chain.Epoch(s.record.Epoch - 1).Config
 	enough := max(2, closed.Mirrors.Quorum)
-	keys, shown, answered := map[document.Key]bool{}, map[trust.Hash]int{}, 0
+	keys, shown := map[document.Key]bool{}, map[trust.Hash]int{}
 	var mu sync.Mutex
 	take := func(statement *trust.Erasures) {
 		mu.Lock()
@@ -252,12 +247,6 @@ func (s erasureSearch) passedOnAndGivenUp(ctx context.Context) map[document.Key]
 		asking.Go(func() {
 			if err := mirror.EachStatement(ctx, url, s.chain, take); err != nil {
 				s.log.Printf("WARNING: %s did not show which erasures the trustees had passed on, and some may have been given up: %v", url, err)
-				return
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if answered++; answered == enough {
-				time.AfterFunc(s.grace, cancel)
 			}
 		})
 	}
@@ -296,22 +285,10 @@ func (d *documentsLeft) awaitErasures(ctx context.Context, result *audit.Result)
 			return err
 		}
 	}
-	return &Unfinished{fmt.Sprintf("epoch %d is open and replicas can start, but its log lacks the erasures of %d documents, which were given up. %s "+
+	return &Unfinished{fmt.Sprintf("epoch %d is open and replicas can start, but its log lacks the erasures of %d documents, which were given up. "+
+		"Replicas may serve those until they are erased again. "+
 		"Have the trustees sign %s with `cadastre change sign --trust %s`, submit it with `cadastre change submit`, and run the same command again. "+
 		"A holder that refuses orders must erase its own. "+
-		"If a stolen key made those erasures, and the documents are to stay, delete %s, delete %s in the seed and in each replica's data, and restart the replicas",
-		d.opened.record.Epoch, len(left), d.describeWithheld(left), order, trustFile, d.dir.path(documentsOwed), withheldFile)}
-}
-
-// describeWithheld says whether replicas serve those documents. A mirror may have shown its statement only after the seed was written.
-func (d *documentsLeft) describeWithheld(left lostErasures) string {
-	withheld, _ := document.ReadWithheld(archive.DocumentDir(d.dir.path(workdir.SeedDir))) // The search has warned of a failure.
-	unlisted := maps.Clone(left)
-	for _, k := range withheld {
-		delete(unlisted, k)
-	}
-	if len(unlisted) > 0 {
-		return fmt.Sprintf("The seed does not withhold %d of them, so replicas may serve those until they are erased again.", len(unlisted))
-	}
-	return "Replicas that start from the seed withhold them."
+		"If a stolen key made those erasures, and the documents are to stay, rename that file to %s, and run the same command again",
+		d.opened.record.Epoch, len(left), order, trustFile, declinedFile)}
 }

@@ -29,7 +29,7 @@ const keptPrefix = "epoch-"
 var (
 	findingsFiles = []string{report.File, workdir.VerdictsFile, workdir.ReviewFile, workdir.FindingsFile}
 	recoveryFiles = []string{
-		documentsOwed, documentsUnsent, lostErasuresFile, seedSent, copyOwed, onlyKeptFile, blindFile,
+		documentsOwed, documentsUnsent, lostErasuresFile, declinedFile, seedSent, copyOwed, onlyKeptFile, blindFile,
 		TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, intentFile, baselist.File, sumsFile,
 		CertificateFile + certificate.VerdictsSuffix, CertificateFile,
 	}

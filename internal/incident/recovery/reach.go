@@ -58,7 +58,10 @@ func (n *newNodes) readReach() (reach, error) { return n.readReachWith(true) }
 
 // readDocumentReach leaves out the listed directories if the seed was delivered, since no replica need see them.
 // Mirrors cosign the opening only with every entry, but may well lack an old document.
-func (n *newNodes) readDocumentReach() (reach, error) { return n.readReachWith(!n.wasDelivered()) }
+// It does so too after a declined order, whose documents the mirrors may have deleted.
+func (n *newNodes) readDocumentReach() (reach, error) {
+	return n.readReachWith(!n.wasDelivered() && !n.dir.has(declinedFile))
+}
 
 func (n *newNodes) readReachWith(directories bool) (reach, error) {
 	dir, err := filepath.Abs(string(n.dir))
@@ -105,13 +108,9 @@ func (n *newNodes) earlierMirrors(ctx context.Context) []string {
 	return n.readAt(cosigners.Tell(ctx, n.view.client, n.opened.verified.Chain, cosigners.Dropped(n.opened.verified.Chain, dropped)))
 }
 
-func (n *newNodes) readAt(mirrors []trust.Cosigner) []string {
-	return urlsOf(mirrors, n.view.sources.SkipMirrors)
-}
-
-func urlsOf(mirrors []trust.Cosigner, skipped []string) (urls []string) {
+func (n *newNodes) readAt(mirrors []trust.Cosigner) (urls []string) {
 	for _, m := range mirrors {
-		if m.URL != "" && !slices.Contains(skipped, m.Name) {
+		if m.URL != "" && !slices.Contains(n.view.sources.SkipMirrors, m.Name) {
 			urls = append(urls, m.URL)
 		}
 	}

@@ -39,7 +39,8 @@ type seedWriter struct {
 	written func() error
 	// earlyChunks are those in earlyFiles.
 	earlyChunks map[uint64]bool
-	options     *Options
+	// given are the sources that the operator named.
+	given []string
 }
 
 // earlyFile has the seed's state before there is a seed. Its name has the next run remove it after a crash.
@@ -49,7 +50,7 @@ func newSeedWriter(o *Options, sender *delivery.Sender) *seedWriter {
 	dir := directory(o.Dir)
 	// Replicas that get no delivery may well start from this very file, so it then stays in the page cache.
 	draft := statefile.NewDraft(dir.path(earlyFile), len(o.Deliver) > 0)
-	return &seedWriter{dir: dir, log: o.Log, state: draft, sender: sender, written: func() error { return nil }, earlyChunks: map[uint64]bool{}, options: o}
+	return &seedWriter{dir: dir, log: o.Log, state: draft, sender: sender, written: func() error { return nil }, earlyChunks: map[uint64]bool{}, given: o.Sources.Locations}
 }
 
 // prepare starts to write and send an audited state, from which the final one will differ little.
@@ -142,7 +143,7 @@ func (w *seedWriter) begin(ctx context.Context, fenced *trust.Chain, record *tru
 		})
 		seed, err = w.seedLog(ctx, fenced, result, lost, dir)
 		if err == nil {
-			err = errors.Join(w.dir.noteCopyOwed(result), w.withholdLost(ctx, fenced, record, result, dir), w.keepAllDocuments(ctx, fenced, result, dir, seed.Copies))
+			err = errors.Join(w.dir.noteCopyOwed(result), w.keepAllDocuments(ctx, fenced, result, dir, seed.Copies))
 			addDocuments(ctx, seed, record, result)
 			seed.Documents = append(seed.Documents, w.unsavedDocuments(ctx, fenced, result, seed.Erased)...)
 		}

@@ -18,7 +18,7 @@ func addDocuments(ctx context.Context, seed *archive.Seed, record *trust.Record,
 	for _, doc := range result.Findings.Documents.Erased {
 		seed.Erased = append(seed.Erased, doc.Key())
 	}
-	// If entries are given up, only the Finish step hears from every mirror which documents those had erased.
+	// If entries are given up, only the Finish step knows which documents those had erased.
 	if len(result.Findings.Documents.Restored) > seedDocumentCount || record.GivesUp() {
 		return
 	}
@@ -50,7 +50,7 @@ func (w *seedWriter) keepAllDocuments(ctx context.Context, fenced *trust.Chain, 
 func (w *seedWriter) unsavedDocuments(ctx context.Context, fenced *trust.Chain, result *audit.Result, erased []document.Key) (docs []document.Document) {
 	span := unsavedSpan(fenced, result)
 	isBrought := func(src *provenlog.Source) bool {
-		return src.Remote && src.Size() > span.First && slices.Contains(w.options.Sources.Locations, src.Name())
+		return src.Remote && src.Size() > span.First && slices.Contains(w.given, src.Name())
 	}
 	if !slices.ContainsFunc(result.Copies.Opened, isBrought) {
 		return nil

@@ -32,8 +32,8 @@ import (
 // The state and the quarantine are left out: the record has their roots.
 const sumsFile = "seed.sums"
 
-// operatorsFiles are those of a seed that an operator may edit or delete, once the recovery is complete.
-var operatorsFiles = []string{"copies", filepath.ToSlash(withheldFile)}
+// operatorsFile is the one file of a seed that an operator may edit, once the recovery is complete.
+const operatorsFile = "copies"
 
 func sumLine(dir, name string) (string, error) {
 	f, err := os.Open(filepath.Join(dir, name))
@@ -98,7 +98,7 @@ func (d directory) checkSeed(dir string, record *trust.Record) error {
 	}
 	for want := range strings.Lines(ofSeed) {
 		_, name, _ := strings.Cut(strings.TrimSpace(want), "  ")
-		if slices.Contains(operatorsFiles, name) && d.has(CertificateFile) {
+		if name == operatorsFile && d.has(CertificateFile) {
 			continue
 		}
 		if got, err := sumLine(dir, name); got != want {

@@ -213,10 +213,6 @@
 // (docs/spec/rules.md). At each start, and after a recovery, a node fetches again any listed document that the log
 // does not erase.
 //
-// `withheld` is optional, and has the form of `erased`. In a seed it lists the documents whose erasure a recovery
-// gave up, and a node takes its seed's in the place of its own. Those are not stored, served, fetched or deleted,
-// and the archive is incomplete until the log erases them again, or the node starts without that file.
-//
 // The daily check erases any copy that a dropped round left, and rewrites a pack that is damaged or mostly blank.
 //
 // The documents of quarantined entries, and personal data that its holder erased, may be nowhere. A node is

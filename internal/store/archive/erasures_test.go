@@ -54,40 +54,6 @@ func TestListedDocumentThatTheLogDoesNotEraseComesBack(t *testing.T) {
 	}
 }
 
-func TestDocumentOfALostErasureIsWithheldAndKeptUntilTheLogErasesIt(t *testing.T) {
-	t.Parallel()
-	a, keys := history(t)
-	size := a.Log.Size()
-	must(t, errors.Join(a.Close(), document.WriteWithheld(DocumentDir(a.Dir), keys[1:2])))
-	var saved atomic.Pointer[erasure.Saved]
-	saved.Store(new(marking(founded(t), size)))
-	options := Options{Saved: func() erasure.Saved { return *saved.Load() }}
-	a = open(t, a.Dir, options)
-	if maintain(t, a, a.Filled); holds(a, keys[1]) || !onDisk(a, keys[1]) || !holds(a, keys[0]) || a.Complete() {
-		t.Errorf("it is served: %t, kept: %t, and the archive complete: %t", holds(a, keys[1]), onDisk(a, keys[1]), a.Complete())
-	}
-	must(t, a.Close())
-	saved.Store(new(marking(founded(t), size, keys[1])))
-	a = open(t, a.Dir, options)
-	if maintain(t, a, a.Complete); onDisk(a, keys[1]) {
-		t.Error("the document outlasts a second erasure")
-	}
-}
-
-func TestASeedsLostErasuresReplaceThoseThatAnIntruderLeft(t *testing.T) {
-	t.Parallel()
-	seed, keys := history(t)
-	a, _ := history(t)
-	must(t, errors.Join(a.Close(), document.WriteWithheld(DocumentDir(a.Dir), keys[:1]), document.WriteWithheld(DocumentDir(seed.Dir), keys[1:2])))
-	a = open(t, a.Dir, Options{Saved: always(marking(founded(t), seed.Log.Size()))})
-	must(t, a.Documents.Merge(DocumentDir(seed.Dir), seed.Log.Size()))
-	maintain(t, a, a.Filled)
-	stored, err := document.ReadWithheld(DocumentDir(a.Dir))
-	if must(t, err); !holds(a, keys[0]) || holds(a, keys[1]) || !slices.Equal(stored, keys[1:2]) {
-		t.Errorf("the intruder's is served: %t, the seed's: %t, and the file has %v", holds(a, keys[0]), holds(a, keys[1]), stored)
-	}
-}
-
 func TestListHoldsUntilTheNodeKnowsItsOwnLogToBeSaved(t *testing.T) {
 	t.Parallel()
 	peer, keys := history(t)

@@ -1,10 +1,7 @@
 package archive
 
 import (
-	"path/filepath"
 	"sync"
-
-	"meridian.example/cadastre/internal/store/archive/document"
 )
 
 // progress is what Maintain has been asked to check, and whether the archive is complete.
@@ -23,8 +20,6 @@ type progress struct {
 	filled  bool
 	// announced says that the log has called the archive complete, and nothing has stood against that since.
 	announced bool
-	// withheld counts the documents that wait for a lost erasure to be repeated.
-	withheld int
 }
 
 // take hands Maintain the requests.
@@ -109,23 +104,14 @@ func (a *Archive) Filled() bool {
 	return a.progress.filled && len(a.Log.Damaged()) == 0
 }
 
-// Complete reports whether the archive is Filled, withholds nothing that the log does not erase, and its node lacks nothing else.
-func (a *Archive) Complete() bool { return a.Filled() && !a.nodeLacks() && !a.progress.withholds() }
-
-func (p *progress) withholds() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.withheld > 0
-}
+// Complete reports whether the archive is Filled, and its node lacks nothing else.
+func (a *Archive) Complete() bool { return a.Filled() && !a.nodeLacks() }
 
 func (a *Archive) nodeLacks() bool { return a.opts.Lacks != nil && a.opts.Lacks() }
 
 // reviewProgress calls the archive complete if nothing stands against that.
 func (a *Archive) reviewProgress() {
-	inDoubt, withheld := false, 0
-	if a.erasures != nil {
-		inDoubt, withheld = a.erasures.InDoubt(), a.erasures.Unrepeated()
-	}
+	inDoubt := a.erasures != nil && a.erasures.InDoubt()
 	lacks, p := a.nodeLacks(), &a.progress
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -134,16 +120,7 @@ func (a *Archive) reviewProgress() {
 		a.filling.end()
 		a.others.release()
 	}
-	if !p.filled { // Until the log is read, any of them may have been erased again.
-		withheld = 0
-	}
-	// Anyone with the seed's disk can write that list, so it must not pass in silence.
-	if withheld > p.withheld {
-		a.opts.Logger.Warn("the archive is incomplete, since its seed says that a recovery gave up the erasure of some documents: erase them again, or to serve them, delete the file and restart",
-			"file", filepath.Join(DocumentDir(a.Dir), document.WithheldName), "documents", withheld)
-	}
-	p.withheld = withheld
-	complete := p.filled && !lacks && withheld == 0
+	complete := p.filled && !lacks
 	if complete && !p.announced {
 		a.opts.Logger.Info("the archive is complete", "dir", a.Dir)
 	}

@@ -17,14 +17,9 @@ import (
 // The list of erasures keeps documents out of reach from the moment that a store
 // opens. Anyone with the disk can write it, so it never causes one to be deleted:
 // package erasure compares it with the log.
-//
-// A recovery can give up the entry of an erasure, and the log then cannot bear that list out.
-// So its seed has a second list, in the same form, whose documents are never released.
 
 const (
 	erasedName = "erased"
-	// WithheldName is the list of the documents whose erasure a recovery gave up.
-	WithheldName = "withheld"
 	// maxErasedBytes is how much of a list is read. The log gives any others again.
 	maxErasedBytes = 256 << 20
 )
@@ -32,29 +27,8 @@ const (
 var erasedHeader = durable.Stamp("cadastre erased 1")
 
 // ReadErased returns the documents that the store in dir says were erased.
-func ReadErased(dir string) ([]Key, error) { return readList(filepath.Join(dir, erasedName)) }
-
-// ReadWithheld returns the documents of which the store in dir says that a recovery gave up their erasure.
-func ReadWithheld(dir string) ([]Key, error) { return readList(filepath.Join(dir, WithheldName)) }
-
-// WriteWithheld replaces that list. A store that is open does not notice.
-func WriteWithheld(dir string, keys []Key) error {
-	path := filepath.Join(dir, WithheldName)
-	if len(keys) == 0 {
-		return durable.Remove(path)
-	}
-	return writeList(path, keys)
-}
-
-func writeList(path string, keys []Key) error {
-	b := []byte(erasedHeader)
-	for _, k := range Sorted(keys) {
-		b = appendSum(appendKey(b, k), keyLen)
-	}
-	return durable.WriteFile(path, b, 0o600)
-}
-
-func readList(path string) ([]Key, error) {
+func ReadErased(dir string) ([]Key, error) {
+	path := filepath.Join(dir, erasedName)
 	f, _, err := segment.OpenRegular(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -91,30 +65,6 @@ func (s *Store) Erased(k Key) bool {
 	return s.erased[k]
 }
 
-// LostErasure reports whether a document is listed because a recovery gave up its erasure.
-func (s *Store) LostErasure(k Key) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.lost[k]
-}
-
-// LostErasures returns those documents.
-func (s *Store) LostErasures() []Key {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return slices.Collect(maps.Keys(s.lost))
-}
-
-// setLost replaces them. Those that it drops stay listed, for the log to decide.
-func (s *Store) setLost(keys []Key) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.lost = map[Key]bool{}
-	for _, k := range keys {
-		s.lost[k], s.erased[k] = true, true
-	}
-}
-
 // OnDisk reports whether a pack may hold a document, withheld or not.
 func (s *Store) OnDisk(k Key) bool {
 	_, err := s.dir.Get(k)
@@ -141,7 +91,7 @@ func (s *Store) Withhold(keys ...Key) error {
 	return s.saveList()
 }
 
-// Release takes documents off the list, but for LostErasures.
+// Release takes documents off the list.
 func (s *Store) Release(keys ...Key) error {
 	s.list(keys, false)
 	return s.saveList()
@@ -151,9 +101,6 @@ func (s *Store) list(keys []Key, erased bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, k := range keys {
-		if s.lost[k] {
-			continue
-		}
 		s.unsaved = s.unsaved || s.erased[k] != erased
 		if erased {
 			s.erased[k] = true
@@ -169,7 +116,11 @@ func (s *Store) saveList() error {
 	if !s.swapUnsaved(false) {
 		return nil
 	}
-	err := writeList(filepath.Join(s.dir.path, erasedName), s.Listed())
+	b := []byte(erasedHeader)
+	for _, k := range Sorted(s.Listed()) {
+		b = appendSum(appendKey(b, k), keyLen)
+	}
+	err := durable.WriteFile(filepath.Join(s.dir.path, erasedName), b, 0o600)
 	if err != nil {
 		s.swapUnsaved(true)
 	}

@@ -27,8 +27,7 @@ type Store struct {
 	removing sync.Map   // of a *sync.Mutex for each pack: see lockRemovals
 	mu       sync.RWMutex
 	erased   map[Key]bool
-	lost     map[Key]bool // those of erased that are in the file WithheldName
-	unsaved  bool         // erased differs from its file
+	unsaved  bool // erased differs from its file
 }
 
 // Open opens the store in dir, or starts an empty one.
@@ -44,9 +43,7 @@ func Open(dir string) (*Store, error) {
 	for _, k := range keys {
 		s.erased[k] = true
 	}
-	lost, unread := ReadWithheld(dir)
-	s.setLost(lost)
-	return s, errors.Join(err, unread)
+	return s, err
 }
 
 // Get returns one document.
@@ -182,20 +179,11 @@ func (s *Store) Keys(n uint64) (keys []Key, err error) {
 const holeBytes = 4096
 
 // Merge takes in the documents that the store in dir has for the entries below end, and
-// withholds those that it lists as erased. Nothing is deleted on that list's word. Its LostErasures
-// take the place of this store's, which an intruder may have written.
+// withholds those that it lists as erased. Nothing is deleted on that list's word.
 //
 // It writes no more than the packs in dir take of their disk. So it leaves any document that
 // may lie partly in a hole, for the caller to fetch once an entry is seen to name it.
 func (s *Store) Merge(dir string, end uint64) error {
-	lost, err := ReadWithheld(dir)
-	if err != nil {
-		return err
-	}
-	if err := WriteWithheld(s.dir.path, lost); err != nil {
-		return err
-	}
-	s.setLost(lost)
 	from := NewDir(dir)
 	packs, err := from.packs()
 	if err != nil {

@@ -256,33 +256,15 @@ func (r *Reconciler) SetAside(index uint64) (skipped, certain bool) {
 	return g.ledger.quarantine.has(index)
 }
 
-// InDoubt reports whether a document is withheld that is neither known nor alleged to be erased, nor among the LostErasures.
+// InDoubt reports whether a document is withheld that is neither known nor alleged to be erased.
 func (r *Reconciler) InDoubt() bool {
 	g, saved := r.begin()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for k, q := range g.open {
-		if r.config.Documents.Erased(k) && !r.config.Documents.LostErasure(k) && g.ledger.ordered(k, q.marks, saved.Size) != alleged {
+		if r.config.Documents.Erased(k) && g.ledger.ordered(k, q.marks, saved.Size) != alleged {
 			return true
 		}
 	}
 	return false
-}
-
-// Unrepeated counts the documents that are withheld because a recovery gave up their erasure, and that the saved log has not erased again.
-func (r *Reconciler) Unrepeated() (count int) {
-	lost := r.config.Documents.LostErasures()
-	if len(lost) == 0 {
-		return 0
-	}
-	g, saved := r.begin()
-	for _, k := range lost {
-		g.mu.Lock()
-		erased := g.erased[k]
-		g.mu.Unlock()
-		if !erased && (saved.Marked != nil || !g.ledger.Erased(k, r.config.Log)) {
-			count++
-		}
-	}
-	return count
 }

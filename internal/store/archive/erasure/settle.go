@@ -51,8 +51,7 @@ func (r *Reconciler) decide(g *reading, saved Saved) (d decisions) {
 	// A node that was cut off may have listed a document for an erasure that it does not yet know to be saved.
 	current := cursor >= min(g.horizon, logSize)
 	for k, q := range open {
-		// The log cannot bear out a lost erasure, so that only waits for another.
-		listed := r.config.Documents.Erased(k) && !r.config.Documents.LostErasure(k)
+		listed := r.config.Documents.Erased(k)
 		if k.Index >= saved.Size {
 			// Mirrors will ask a replica for the documents of its open round.
 			if listed && (saved.Marked != nil || k.Index >= logSize) {
