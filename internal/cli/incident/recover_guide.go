@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/trust"
 )
 
@@ -95,10 +97,7 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 	switch s := w.Statement().(type) {
 	case *trust.Fence:
 		closed = s.Epoch
-		writes := "Nothing is stopped yet: writes stop once it is signed and sent."
-		if w.IsFenced {
-			writes = board.StoppedEarlier
-		}
+		writes := cmp.Or(board.OfEarlierFence(w.Writes), "Nothing is stopped yet: writes stop once it is signed and sent.")
 		g.Done = fmt.Sprintf("The order to fence epoch %d is drafted. %s", closed, writes)
 	case *trust.Record:
 		closed = s.Epoch - 1
@@ -131,7 +130,7 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 	g.add("You", send)
 	g.byFile = fmt.Sprintf("Only for those who cannot use the mailbox: %s Put what comes back in %s. Without `attend`, they run:\n     %s",
 		send, inbox, output.CommandLine(words...))
-	if words[1] == "sign" && !f.fenceAnyway && !w.IsFenced && posted == nil {
+	if words[1] == "sign" && !f.fenceAnyway && w.Writes != cosigners.Stopped && posted == nil {
 		ready := []string{"trustee", "check", recovery.RecordFile, "--wait", "--trust", "trust", "--dir", "mine", "--key", "mine.key"}
 		ready = append(ready, f.receiptFlags()...)
 		if f.ruling != "" {
@@ -168,11 +167,11 @@ func (f *recoverFlags) receiptFlags() (words []string) {
 
 func (f *recoverFlags) refusalGuide(cmd *cobra.Command, o *recovery.Outcome, r *findings.Refusal) *guide {
 	g := &guide{Done: "The recovery is refused, and no epoch was opened. Nothing is fenced, and writes go on."}
-	switch {
-	case o.IsFenced:
+	switch o.Writes {
+	case cosigners.Stopped:
 		g.Done = "The recovery is refused, and no epoch is open yet. The witnesses hold a fence, so writes are stopped."
-	case o.FenceSent:
-		g.Done = "The recovery is refused, and no epoch is open yet. The fence has been sent, and too few witnesses have answered to show whether writes go on."
+	case cosigners.PartlyFenced:
+		g.Done = "The recovery is refused, and no epoch is open yet. " + board.MayStillWrite
 	}
 	if r.Cause == findings.UndecidedIrregular && f.irregular == "" {
 		again := output.SameCommand(cmd, "signed")

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/commander"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
@@ -39,8 +40,8 @@ func statusCommand() *cobra.Command {
 
   none       nothing is proposed, and the first epoch is open
   proposed   the fence waits for signatures, and writes go on
-  signed     it has them, and writes go on until the commander's command sends it
-  fenced     the witnesses hold a fence, and the record is not yet drafted
+  signed     it has them, and writes may go on until the commander's command has sent it to enough witnesses
+  fenced     a fence has stopped writes, and the record is not yet drafted
   drafted    the record waits for signatures
   opening    it has them
   complete   nothing is proposed, and the last recovery or upkeep has opened its epoch
@@ -83,9 +84,6 @@ func readBoard(ctx context.Context, trusted *trust.Chain, key *sig.PrivateKey) (
 	if err != nil {
 		warnings = append(warnings, fmt.Sprintf("there may be a fence or a later epoch that this does not show: %v", err))
 	}
-	if e := shown.Chain.Current(); shown.Fence != nil && mayStillCosign(e, heard) >= e.Config.Witnesses.Quorum {
-		warnings = append(warnings, "too few witnesses are known to hold the fence, so whoever has the log key may still write: the commander must run the command again")
-	}
 	view, err := readMailbox(ctx, shown.Chain, key)
 	if err != nil {
 		err = fmt.Errorf("the mailbox cannot be read, so any proposal is unknown: %w", commander.ExplainUnread(err, "--key"))
@@ -95,18 +93,8 @@ func readBoard(ctx context.Context, trusted *trust.Chain, key *sig.PrivateKey) (
 		warnings = append(warnings, err.Error())
 	}
 	b := board.Read(shown.Chain, view.Letters)
-	b.Closed, b.Fence = shown.Fence != nil, shown.Fence
+	b.Writes, b.Fence = cosigners.SurveyedWrites(shown, heard), shown.Fence
 	return b, warnings, nil
-}
-
-// mayStillCosign counts the witnesses that have not said that e is closed.
-func mayStillCosign(e *trust.Epoch, heard gate.Survey) (count int) {
-	for _, w := range e.Config.Witnesses.Members {
-		if status := heard[w.Key]; status.Epoch < e.Number || status.Epoch == e.Number && !status.Fenced {
-			count++
-		}
-	}
-	return count
 }
 
 func readMailbox(ctx context.Context, chain *trust.Chain, key *sig.PrivateKey) (mailbox.View, error) {

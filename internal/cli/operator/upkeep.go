@@ -22,6 +22,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/commander"
 	"meridian.example/cadastre/internal/incident/upkeep"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
@@ -191,10 +192,14 @@ func sinceOpening(ctx context.Context, chain *trust.Chain, record *trust.Record)
 	defer cancel()
 	witnesses := cosign.NewClient(nil)
 	defer witnesses.Close()
-	chain, _ = chain.Salvage(record)                        // the survey fills a gap
-	shown, _ := witnesses.Survey(ctx, chain, gate.Survey{}) // what fewer than a quorum show is signed all the same
+	chain, _ = chain.Salvage(record) // the survey fills a gap
+	heard := gate.Survey{}
+	shown, _ := witnesses.Survey(ctx, chain, heard) // what fewer than a quorum show is signed all the same
 	switch {
 	case shown.Fence != nil && shown.Fence.Epoch >= record.Epoch:
+		if cosigners.SurveyedWrites(shown, heard) != cosigners.Stopped {
+			return fmt.Sprintf("the trustees have since signed a fence of epoch %d, which too few witnesses are known to hold, so writes may go on", shown.Fence.Epoch)
+		}
 		return fmt.Sprintf("the trustees have since fenced epoch %d, so writes are stopped until the next opens", shown.Fence.Epoch)
 	case shown.Chain.Current().Number > record.Epoch:
 		return fmt.Sprintf("epoch %d has followed, and has a newer trust file", shown.Chain.Current().Number)

@@ -123,7 +123,7 @@ func (f *attendFlags) attend(cmd *cobra.Command, s *session, later *trust.Chain)
 	} else if s.notes.Epoch != a.Chain.Current().Number {
 		s.notes = attendance.Notes{}
 	}
-	s.chain, s.beganFenced, s.client = a.Chain, a.Closed, a.Client
+	s.chain, s.beganFenced, s.writes, s.client = a.Chain, a.Closed, a.Writes, a.Client
 	if s.me, err = f.whoAmI(s.chain.Current(), s.key); err != nil {
 		return nil, err
 	}

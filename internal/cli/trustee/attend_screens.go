@@ -1,6 +1,7 @@
 package trustee
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"regexp"
@@ -59,10 +60,7 @@ func (s *session) fenceScreen(o *attendance.Offer) (string, *attendance.Shown) {
 	default:
 		fmt.Fprintf(&w, "\nNOT YET KNOWN: who loses and gains, since this machine has not finished its replay. You will see that before you sign the record.\n%s", describeDraft(shown.Ruling))
 	}
-	writes := "The fence stops all writes until the record is signed, and cannot be lifted."
-	if s.beganFenced {
-		writes = board.StoppedEarlier
-	}
+	writes := cmp.Or(board.OfEarlierFence(s.writes), "The fence stops all writes until the record is signed, and cannot be lifted.")
 	fmt.Fprintf(&w, "\n%s%s\n", s.colleagues(s.offers.Status(o, time.Now())), writes)
 	writeWords(&w, o)
 	return w.String(), shown

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/receipt"
@@ -40,8 +41,9 @@ type session struct {
 	console *console.Console
 	desk    attendance.Desk
 	chain   *trust.Chain
-	// beganFenced says that its newest epoch was closed already when the session began.
+	// beganFenced says that some cosigner held a fence of its newest epoch when the session began, and writes what that had stopped.
 	beganFenced bool
+	writes      cosigners.Writes
 	// isResumed says that the epoch had its successor already, and that the session only ends an earlier run's part.
 	isResumed bool
 	// isUnopened says that the witnesses have yet to show that the newest record has opened its epoch.

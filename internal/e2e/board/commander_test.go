@@ -10,7 +10,9 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/board"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 func TestACommanderIsToldOfAThiefInItsSlotAndHasAWayOut(t *testing.T) {
@@ -196,4 +198,34 @@ func TestASignatureThatCrossesARedraftIsNotLost(t *testing.T) {
 	}
 	s.Expect(commander.run(3, second...), "trustee-1 signed the EARLIER DRAFT", "earlier draft's options")
 	s.Expect(commander.run(3, first...), "has 1 of the 3 signatures", "!drafting the record again")
+}
+
+func TestAFenceStopsWritesOnlyOnceTheOtherWitnessesAreNoQuorum(t *testing.T) {
+	s := newScene(t)
+	e, client := s.Founding.Current(), cosign.NewClient(nil)
+	defer client.Close()
+	order := e.Fence("its commander was cut off")
+	for _, key := range s.Trustees() {
+		order.Sign(key)
+	}
+	fence := func(whom ...trust.Cosigner) {
+		for _, c := range whom {
+			site.Must(client.Fence(s.Context(), c, s.Founding, order))
+		}
+	}
+	fence(e.Config.Mirrors.Members...)
+	fence(e.Config.Witnesses.Members[0])
+	s.Check(s.Stop(s.Witnesses[3])) // so that every reader hears the fenced one
+	commander, mayWrite := s.operator(), []string{"MAY STILL WRITE", "!(?i)writes are stopped"}
+	if got := commander.status(); got.Stage != board.Signed || !strings.Contains(got.Next, "MAY STILL WRITE") {
+		t.Errorf("with a fence at one witness of four: %+v", got)
+	}
+	s.Expect(commander.run(3, recoverArgs("--fence-anyway")...), mayWrite...)
+	s.Expect(s.trustee(0).attend().await(fenceQuestion), mayWrite...)
+
+	fence(e.Config.Witnesses.Members[1])
+	if got := commander.status(); got.Stage != board.Fenced {
+		t.Errorf("with a fence at two witnesses of four: %+v", got)
+	}
+	s.Expect(commander.run(3, recoverArgs("--fence-anyway")...), "WRITES ARE STOPPED already", "!MAY STILL WRITE")
 }

@@ -93,11 +93,11 @@ func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 	urls := a.SourceURLs()
 	// Nothing is settled without a quorum's answers in that very epoch, so it is safe to go on.
 	if known := a.Sources.Extend(a.Chain); a.IsPrompt {
-		a.Chain, a.Closed, unsure = cosigners.LearnPromptly(ctx, a.Client, known, urls)
+		a.Chain, a.Writes, unsure = cosigners.LearnPromptly(ctx, a.Client, known, urls)
 	} else {
-		a.Chain, a.Closed, unsure = cosigners.LearnAfterFence(ctx, a.Client, known, a.FencedHere, urls)
+		a.Chain, a.Writes, unsure = cosigners.LearnAfterFence(ctx, a.Client, known, a.FencedHere, urls)
 	}
-	if unsure != nil {
+	if a.Closed = a.Writes != cosigners.Unfenced; unsure != nil {
 		a.Log.Printf("%v", unsure)
 	}
 	if a.Bases != nil {

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
@@ -72,8 +73,10 @@ type Request struct {
 	FencedHere uint64
 	// IsPrompt has Learn wait out no silent node of a fenced epoch, since stopped writes wait for the caller. See cosigners.LearnPromptly.
 	IsPrompt bool
-	// Closed says that Learn found the chain's newest epoch fenced.
+	// Closed says that Learn found the chain's newest epoch fenced at any cosigner, so that it may have a successor.
+	// Only Writes says whether that has stopped anything.
 	Closed bool
+	Writes cosigners.Writes
 	// From, if set, is an earlier audit by this process, which takes the place of the progress in Dir. It is not modified.
 	From *Result
 	// Progress, if set, is a saved.Prefetch of Dir. An audit uses it up.

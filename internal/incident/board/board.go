@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -15,9 +16,9 @@ import (
 // A Board is the letters of one look at the mailbox, read against a chain.
 type Board struct {
 	Chain *trust.Chain
-	// Closed says that the witnesses hold a fence of the chain's newest epoch, and Fence is that order, if the caller has it.
+	// Writes is what the witnesses show of the chain's newest epoch, and Fence is the order that any holds, if the caller has it.
 	// No letter shows either: a fence that a quorum has signed stops nothing until it is sent.
-	Closed bool
+	Writes cosigners.Writes
 	Fence  *trust.Fence
 	// Witnessed, if the caller has set it, is the time of the newest fully cosigned checkpoint that the caller knows.
 	Witnessed time.Time
@@ -62,7 +63,7 @@ func Read(chain *trust.Chain, letters []mailbox.Letter) *Board { return New(chai
 // same Call, since each colleague's note of progress would otherwise have every record parsed again, and every thief's letter.
 func (b *Board) Next(letters []mailbox.Letter) *Board {
 	next := New(b.Chain)
-	next.Closed, next.Fence = b.Closed, b.Fence
+	next.Writes, next.Fence = b.Writes, b.Fence
 	for _, l := range letters {
 		if l.Role == mailbox.Commander {
 			next.parsed[l.From] = b.parsed[l.From]

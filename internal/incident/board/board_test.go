@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
@@ -211,7 +212,9 @@ func TestTheStageFollowsCheckedSignatures(t *testing.T) {
 	expect(call, board.Proposed, 0)
 	signAll(call.Fence)
 	expect(call, board.Signed, config.TrusteeQuorum)
-	b.Closed = true
+	b.Writes = cosigners.PartlyFenced
+	expect(call, board.Signed, config.TrusteeQuorum)
+	b.Writes = cosigners.Stopped
 	expect(call, board.Fenced, config.TrusteeQuorum)
 	if len(call.Fence.Signatures) > 0 {
 		t.Error("the call itself was changed")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -24,8 +25,8 @@ type Stage string
 const (
 	None     Stage = "none"     // nothing is proposed, and the first epoch is still open
 	Proposed Stage = "proposed" // the fence waits for signatures
-	Signed   Stage = "signed"   // it has them, and the witnesses have yet to get it
-	Fenced   Stage = "fenced"   // the witnesses hold a fence, and no record is drafted
+	Signed   Stage = "signed"   // it has them, and too few witnesses have got it
+	Fenced   Stage = "fenced"   // so many hold a fence that the rest are no quorum, and no record is drafted
 	Drafted  Stage = "drafted"  // the record, which holds their answers, waits for signatures
 	Opening  Stage = "opening"  // it has them
 	Complete Stage = "complete" // nothing is proposed, and the last recovery or upkeep has opened its epoch
@@ -34,8 +35,19 @@ const (
 	Contested Stage = "contested"
 )
 
-// StoppedEarlier is said of a proposal whose epoch another fence has closed, as that of an upkeep which was given up.
-const StoppedEarlier = "WRITES ARE STOPPED already, by an earlier fence, and stay so until a record is signed."
+// MayStillWrite is said of an epoch that is cosigners.PartlyFenced.
+const MayStillWrite = "A fence has been sent, but too few witnesses are known to hold it, so WHOEVER HAS THE LOG KEY MAY STILL WRITE."
+
+// OfEarlierFence tells those who are to sign a fence what another has done, as that of an upkeep which was given up. It is "" if there is none.
+func OfEarlierFence(writes cosigners.Writes) string {
+	switch writes {
+	case cosigners.Stopped:
+		return "WRITES ARE STOPPED already, by an earlier fence, and stay so until a record is signed."
+	case cosigners.PartlyFenced:
+		return MayStillWrite + " This one stops all writes once it is signed and sent, and cannot be lifted."
+	}
+	return ""
+}
 
 // A Status is where one call stands.
 type Status struct {
@@ -119,8 +131,10 @@ func (b *Board) Overview(now time.Time) (_ *Status, several []*Status) {
 		for i := range s.Trustees {
 			s.Trustees[i].Signed, s.Trustees[i].SignedFence, s.Trustees[i].SignedRecord = false, false, false
 		}
-		if b.Closed {
+		if b.Writes == cosigners.Stopped {
 			s.Next = "Writes are stopped. " + s.Next
+		} else if b.Writes == cosigners.PartlyFenced {
+			s.Next = MayStillWrite + " " + s.Next
 		}
 	}
 	return s, several
@@ -140,7 +154,7 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 		if b.Fence != nil && b.Fence.Digest() == fence.Digest() { // which has the signatures that came by file too
 			fence = b.Fence
 		}
-		if onFence = b.Signers(fence); b.Closed {
+		if onFence = b.Signers(fence); b.Writes == cosigners.Stopped {
 			s.Stage = Fenced
 		} else if len(onFence) >= s.Quorum {
 			s.Stage = Signed
@@ -152,7 +166,10 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 			}
 		}
 	case b.Fence != nil:
-		s.Stage, s.Reason, onFence = Fenced, ceremony.ReasonOf(b.Fence), e.Config.Signers(b.Fence)
+		s.Stage, s.Reason, onFence = Signed, ceremony.ReasonOf(b.Fence), e.Config.Signers(b.Fence)
+		if b.Writes == cosigners.Stopped {
+			s.Stage = Fenced
+		}
 	case e.Number > 1:
 		s.Stage, s.Kind, s.Reason = Complete, e.Record.Kind, ceremony.ReasonOf(e.Record.Fence)
 		onFence, onRecord = e.Config.Signers(e.Record.Fence), e.Config.Signers(e.Record)
@@ -174,7 +191,7 @@ func (b *Board) Status(call *Call, now time.Time) *Status {
 		}
 		s.Trustees = append(s.Trustees, line)
 	}
-	s.Next = s.next(call)
+	s.Next = s.next(call, b.Writes)
 	return s
 }
 
@@ -240,7 +257,7 @@ func (r PostedReply) standing(proposal, record trust.Hash, lags bool, now time.T
 	return r.State, detail
 }
 
-func (s *Status) next(call *Call) string {
+func (s *Status) next(call *Call, writes cosigners.Writes) string {
 	lacking := s.Quorum - len(s.Signed())
 	switch {
 	case s.Stage == None:
@@ -251,13 +268,15 @@ func (s *Status) next(call *Call) string {
 		return "Writes are stopped, and the mailbox shows no commander. One may be going on by files."
 	case s.AwaitsFence():
 		now, then := "Nothing is fenced.", "Writes then stop."
-		if s.Stage == Fenced {
-			now, then = StoppedEarlier, StoppedEarlier
+		if earlier := OfEarlierFence(writes); earlier != "" {
+			now, then = earlier, earlier
 		}
 		if s.LacksReady() > 0 && !call.Proposal.FenceAnyway {
 			return fmt.Sprintf("%d more of the trustees must get ready, with `cadastre trustee attend`. %s", s.LacksReady(), now)
 		}
 		return fmt.Sprintf("The commander reads the words aloud, and %d more of the trustees sign the fence. %s", lacking, then)
+	case s.Stage == Signed && writes == cosigners.PartlyFenced:
+		return MayStillWrite + " If the commander's command has ended, the commander must run it again."
 	case s.Stage == Signed:
 		return "The fence is signed, and WRITES GO ON until the commander's command sends it. If that command has ended, the commander must run it again."
 	case s.Stage == Fenced:

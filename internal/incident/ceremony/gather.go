@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -31,8 +32,8 @@ type Waiting struct {
 	Have, Need  int
 	// Chain ends with the epoch whose trustees are to sign.
 	Chain *trust.Chain
-	// IsFenced is for the job to set, if the witnesses hold a fence of that epoch. It may be another than the one that waits.
-	IsFenced bool
+	// Writes is for the job to set. A fence that has stopped them may be another than the one that waits.
+	Writes cosigners.Writes
 
 	review *Review
 }

@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/preflight"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -51,8 +52,8 @@ type Desk struct {
 	proposal *board.Proposal
 	// record is the last that the job has come to, and replaced the one before. Either may be nil.
 	record, replaced *trust.Record
-	// isFenced is as in the last ceremony.Waiting.
-	isFenced bool
+	// writes is as in the last ceremony.Waiting.
+	writes cosigners.Writes
 	// session is nil while there is no mailbox to try.
 	session *session
 	told    once
@@ -97,7 +98,7 @@ func (d *Desk) Collect(ctx context.Context, w *ceremony.Waiting) ([]trust.Statem
 		return nil, err
 	}
 	d.connect(ctx, w.Chain)
-	d.isFenced = w.IsFenced
+	d.writes = w.Writes
 	if record, isRecord := w.Statement().(*trust.Record); isRecord {
 		d.follow(record)
 	}
@@ -161,7 +162,7 @@ func (d *Desk) Status() *board.Status {
 	if d.problem() != nil {
 		return nil
 	}
-	return d.session.status(d.isFenced)
+	return d.session.status(d.writes)
 }
 
 // Close ends the use of the mailbox. A command that waited, and ends before the fence is signed, takes its proposal back:

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -259,14 +260,14 @@ func (s *session) problem() error {
 }
 
 // status takes the witnesses' word on the fence from its caller.
-func (s *session) status(isFenced bool) *board.Status {
+func (s *session) status(writes cosigners.Writes) *board.Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.call == nil {
 		return nil
 	}
 	b := *s.board
-	b.Closed = isFenced
+	b.Writes = writes
 	status := b.Status(s.call, time.Now())
 	status.Commander = s.key
 	return status
@@ -274,7 +275,7 @@ func (s *session) status(isFenced bool) *board.Status {
 
 // close takes back a proposal whose fence lacks a quorum, if withdraws is set.
 func (s *session) close(withdraws bool) {
-	if status := s.status(false); withdraws && status != nil && status.AwaitsFence() && s.problem() == nil && !s.isClosed.Load() {
+	if status := s.status(cosigners.Unfenced); withdraws && status != nil && status.AwaitsFence() && s.problem() == nil && !s.isClosed.Load() {
 		s.mu.Lock()
 		s.withdraw()
 		s.mu.Unlock()

@@ -40,7 +40,7 @@ func (t *trial) planBases(ctx context.Context, next *trust.Config) error {
 		}
 		return plan
 	}
-	if t.view.fencedHere == 0 && !t.view.isClosed && !t.options.FenceAnyway {
+	if t.view.fencedHere == 0 && t.view.writes() != cosigners.Stopped && !t.options.FenceAnyway {
 		if t.asked.bases = ask(); ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -193,20 +193,19 @@ func FencedEpoch(dir string) uint64 {
 	return directory(dir).sentFence()
 }
 
-// isFenced reports whether the witnesses showed a fence of the newest epoch, or so many have answered this one that the rest are no quorum.
-func (v *view) isFenced() bool {
+// writes goes by what the cosigners showed, and by their answers to this recovery's fence.
+func (v *view) writes() cosigners.Writes {
 	e := v.chain.Current()
-	if v.isClosed || v.dir.sentFence() != e.Number {
-		return v.isClosed
+	if v.dir.sentFence() != e.Number {
+		return v.shown
 	}
 	held, _ := durable.Load(v.dir.path(answersFile), parseAnswers) // the steps report damage
-	open := len(e.Config.Witnesses.Members)
+	answered := map[string]bool{}
 	for _, answer := range held {
-		if _, role := e.Cosigner(answer.Cosigner); role == trust.Witness {
-			open--
-		}
+		answered[answer.Cosigner] = true
 	}
-	return open < e.Config.Witnesses.Quorum
+	// A witness may have taken the fence, and its answer been lost.
+	return max(v.shown, cosigners.PartlyFenced, cosigners.WritesIn(e, func(c trust.Cosigner) bool { return answered[c.Name] }))
 }
 
 // sentFence returns the epoch whose fence an unfinished recovery has begun to send, or 0.

@@ -35,6 +35,7 @@ import (
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/sig"
@@ -104,8 +105,8 @@ type Outcome struct {
 	Recovered *state.State
 	// Addresses are those of the trust file that still hold under Record.
 	Addresses trust.Addresses
-	// FenceSent says that this recovery has begun to send its fence, and IsFenced that the witnesses hold one, of whoever's sending.
-	FenceSent, IsFenced bool
+	// Writes says how far a fence has got, of whoever's sending.
+	Writes cosigners.Writes
 	// Earlier is set if it was complete before this run.
 	Earlier bool
 	// Superseded is set if a later epoch opened while the fence waited for signatures. Another run drafts it anew.
@@ -149,10 +150,10 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 		if outcome.Verified != nil {
 			return outcome, err
 		}
-		outcome.FenceSent, outcome.IsFenced = p.view.dir.sentFence() != 0, p.view.isFenced()
+		outcome.Writes = p.view.writes()
 		waiting, waits := errors.AsType[*ceremony.Waiting](err)
 		if waits {
-			waiting.IsFenced = outcome.IsFenced
+			waiting.Writes = outcome.Writes
 		}
 		if outcome.Record != nil {
 			outcome.Addresses = p.view.addressesUnder(outcome.Record)

@@ -56,7 +56,7 @@ func TestACosignerThatAnswersOnlyAfterTheFenceDoesNotChangeTheProposedVersion(t 
 		}
 		p := newPass(options, new(standby))
 		trial := p.prepareStep().trial
-		trial.view.isClosed = true
+		trial.view.shown = cosigners.Stopped
 		if err := trial.planBases(t.Context(), &founding.Config); err != nil || (trial.latePlan != nil) != anyway {
 			t.Errorf("with the fence asked for at once (%t), it asks the cosigners again (%t): %v", anyway, trial.latePlan != nil, err)
 		}

@@ -83,7 +83,7 @@ func (t *trial) tryAll(ctx context.Context) error {
 
 // tryRoom goes by the largest record that could follow. Once writes are stopped, only the record itself may be refused.
 func (t *trial) tryRoom() error {
-	if t.view.fencedHere != 0 || t.view.isClosed {
+	if t.view.fencedHere != 0 || t.view.writes() == cosigners.Stopped {
 		return nil
 	}
 	p, err := t.asked.proposal(t.options, t.options.Reason)

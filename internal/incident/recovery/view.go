@@ -34,6 +34,8 @@ type view struct {
 	// fencedHere and isClosed are as FencedHere and Closed in audit.Request.
 	fencedHere uint64
 	isClosed   bool
+	// shown is what the cosigners last showed of a fence that is not known to be this recovery's. See writes.
+	shown cosigners.Writes
 }
 
 func newView(given audit.Setup) *view {
@@ -61,7 +63,7 @@ func (v *view) search() *settle.Search { return v.auditor(audit.ForRecovery).Sea
 func (v *view) learn(ctx context.Context) (newest bool) {
 	a := v.auditor(audit.ForRecovery)
 	newest = a.Learn(ctx)
-	v.chain, v.isClosed = a.Chain, a.Closed
+	v.chain, v.isClosed, v.shown = a.Chain, a.Closed, a.Writes
 	if a.Closed && v.dir.sentFence() == v.chain.Current().Number { // by a run that saved no answer
 		v.fencedHere, v.isClosed = v.chain.Current().Number, false
 	}

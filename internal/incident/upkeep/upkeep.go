@@ -221,7 +221,7 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 	isFenced := func() bool { return sent != nil && sent.Epoch >= j.Chain.Current().Number }
 	defer func() {
 		if err != nil && isFenced() {
-			err = fmt.Errorf("epoch %d is fenced, so writes have stopped: %w", sent.Epoch, err)
+			err = fmt.Errorf("the fence of epoch %d may have reached the witnesses, so writes may have stopped (`cadastre incident status` tells): %w", sent.Epoch, err)
 		}
 	}()
 	report, err := j.Replica.Report(ctx)
@@ -291,7 +291,7 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 	}
 	if err := j.gather(order, fenceFile); err != nil {
 		if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits {
-			_, waiting.IsFenced, _ = cosigners.LearnPromptly(ctx, client, reached, nil) // the roll call has heard a quorum
+			_, waiting.Writes, _ = cosigners.LearnPromptly(ctx, client, reached, nil) // the roll call has heard a quorum
 		}
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,14 +30,14 @@ func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) (*tru
 
 // LearnAfterFence is Learn for a caller that has itself fenced an epoch, and keeps writes stopped while
 // it waits. That fence is no sign of a successor, so cosigners beyond a quorum get only their Grace.
-// It asks the nodes at urls whenever it asks the replicas, and reports whether another's fence closes the newest epoch found.
-func LearnAfterFence(ctx context.Context, client *cosign.Client, chain *trust.Chain, ownFence uint64, urls []string) (_ *trust.Chain, closed bool, _ error) {
+// It asks the nodes at urls whenever it asks the replicas, and reports how far another's fence has stopped the newest epoch found.
+func LearnAfterFence(ctx context.Context, client *cosign.Client, chain *trust.Chain, ownFence uint64, urls []string) (_ *trust.Chain, _ Writes, _ error) {
 	return learner{client, certificates.Follow, urls, ownFence, true}.learn(ctx, chain)
 }
 
 // LearnPromptly is LearnAfterFence for a caller that stopped writes wait for, whoever has fenced. After a fence too it waits only for
-// a quorum. The other cosigners get their Grace, and then so do the replicas. So an epoch that it reports closed may have a successor.
-func LearnPromptly(ctx context.Context, client *cosign.Client, chain *trust.Chain, urls []string) (_ *trust.Chain, closed bool, _ error) {
+// a quorum. The other cosigners get their Grace, and then so do the replicas. So an epoch that it reports fenced may have a successor.
+func LearnPromptly(ctx context.Context, client *cosign.Client, chain *trust.Chain, urls []string) (_ *trust.Chain, _ Writes, _ error) {
 	return learner{client, certificates.Follow, urls, 0, false}.learn(ctx, chain)
 }
 
@@ -50,13 +51,14 @@ type learner struct {
 	isPatient bool
 }
 
-func (l learner) learn(ctx context.Context, chain *trust.Chain) (_ *trust.Chain, closed bool, _ error) {
+func (l learner) learn(ctx context.Context, chain *trust.Chain) (_ *trust.Chain, _ Writes, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	// To cancel a call closes its connection, and the caller's next question would wait for a new one.
 	defer func() { time.AfterFunc(Grace, cancel) }()
 	for {
 		known, e := chain, chain.Current()
 		var fenced atomic.Bool
+		var holders sync.Map // of the fence, by name
 		poll := Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (*trust.Chain, error) {
 			ctx, cancel := context.WithTimeout(ctx, learnTimeout)
 			defer cancel()
@@ -65,6 +67,7 @@ func (l learner) learn(ctx context.Context, chain *trust.Chain) (_ *trust.Chain,
 				return nil, err
 			}
 			if e.Number != l.ownFence && bundle.Fence != nil && e.CheckFence(bundle.Fence) == nil {
+				holders.Store(c.Name, true)
 				fenced.Store(true)
 			}
 			// A bad record proves nothing about the good ones before it.
@@ -97,13 +100,14 @@ func (l learner) learn(ctx context.Context, chain *trust.Chain) (_ *trust.Chain,
 		if chain != known {
 			continue
 		}
+		writes := WritesIn(e, func(c trust.Cosigner) bool { _, holds := holders.Load(c.Name); return holds })
 		if !Quorum(e, poll.Replies) {
-			return chain, fenced.Load(), fmt.Errorf("%w, so epoch %d may not be the newest", ErrNoQuorum, e.Number)
+			return chain, writes, fmt.Errorf("%w, so epoch %d may not be the newest", ErrNoQuorum, e.Number)
 		}
-		if unheard := len(e.Config.Cosigners()) - len(poll.Replies); l.isPatient && fenced.Load() && unheard > 0 {
-			return chain, true, fmt.Errorf("epoch %d is fenced and %d cosigners did not reply, so it may not be the newest", e.Number, unheard)
+		if unheard := len(e.Config.Cosigners()) - len(poll.Replies); l.isPatient && writes != Unfenced && unheard > 0 {
+			return chain, writes, fmt.Errorf("epoch %d is fenced and %d cosigners did not reply, so it may not be the newest", e.Number, unheard)
 		}
-		return chain, fenced.Load(), nil
+		return chain, writes, nil
 	}
 }
 

@@ -69,9 +69,9 @@ func TestWhoWaitsHowLongForTheOnlyNodeThatKnowsAFencedEpochsSuccessor(t *testing
 			synctest.Test(t, func(t *testing.T) {
 				l := learner{client: cosign.NewClientOver(&http.Client{Transport: cosigners}), follow: follow, urls: []string{replica}, isPatient: c.isPatient}
 				start := time.Now()
-				learnt, closed, _ := l.learn(t.Context(), chain)
-				if took, epoch := time.Since(start), learnt.Current().Number; took != c.took || epoch != c.epoch || closed != (epoch == 1) {
-					t.Errorf("epoch %d after %v (closed: %t), want %d after %v", epoch, took, closed, c.epoch, c.took)
+				learnt, writes, _ := l.learn(t.Context(), chain)
+				if took, epoch := time.Since(start), learnt.Current().Number; took != c.took || epoch != c.epoch || (writes != Unfenced) != (epoch == 1) {
+					t.Errorf("epoch %d after %v (writes: %d), want %d after %v", epoch, took, writes, c.epoch, c.took)
 				}
 			})
 		})
