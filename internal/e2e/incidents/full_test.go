@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/verdict"
 )
 
 var (
@@ -105,5 +106,20 @@ func TestARecoveryFencesOnlyOnceItsDiskHasRoomToFinish(t *testing.T) {
 		if status != 1 || !strings.Contains(out, "nothing was fenced") || strings.Contains(out, "writes stop now") {
 			t.Fatalf("with %d MiB free, status %d: %s", free>>20, status, out)
 		}
+	}
+}
+
+func TestAFloodTooLongToListIsChargedForItsRoomBeforeTheFence(t *testing.T) {
+	testenv.Slow(t)
+	disk := t.TempDir()
+	testenv.MountSmallDisk(t, disk, "64m")
+	s := breakIn(t)
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		s.Check(in.Raw(slices.Repeat([][]byte{[]byte("junk")}, verdict.MaxListed+1)...))
+	})
+	s.AuditDir = filepath.Join(disk, "audit")
+	out, status := s.Text(s.RecoverArgs("--source", s.Disk)...)
+	if status != 1 || !strings.Contains(out, "nothing was fenced") || strings.Contains(out, "writes stop now") {
+		t.Fatalf("status %d: %s", status, out)
 	}
 }

@@ -172,7 +172,7 @@ func (t *trial) trySeed(ctx context.Context) error {
 	if err != nil { // The answers to the fence may yet give what a source did not.
 		t.held.seed.dropEarly()
 	}
-	return t.needFree(leastRoom + size + roomPerVerdict*uint64(len(live.Replay.Quarantine)))
+	return t.needFree(leastRoom + size + roomForVerdicts(uint64(live.Replay.Ledger.Len())))
 }
 
 // lastCatchUps bounds how often getReady reads again, since an intruder may write faster than the link carries.
@@ -344,9 +344,16 @@ func (t *trial) noteOnlyKept(ctx context.Context, log *provenlog.Log) error {
 	return workdir.WriteJSON(string(t.dir), onlyKeptFile, chunkList{1, chunks[:min(len(chunks), mostCarried)]}, 0o644)
 }
 
-// leastRoom is for the findings, the record and the seed of a small registry. roomPerVerdict is
-// for each verdict that the findings, the report, the briefing and the certificate list.
-const leastRoom, roomPerVerdict = 1 << 20, 2 << 10
+// leastRoom is for the findings, the record and the seed of a small registry.
+const leastRoom = 1 << 20
+
+// roomForVerdicts is what so many take after the fence. The findings, the report, the briefing and the certificate
+// list only some. Each of the rest still has its place in the file of verdicts, the progress and the index.
+func roomForVerdicts(count uint64) uint64 {
+	const perListed, perUnlisted = 2 << 10, 512
+	listed := min(count, verdict.MaxListed)
+	return perListed*listed + perUnlisted*(count-listed)
+}
 
 // checkDisk wants room for a seed before the trustees are asked. Its state is about as large as the progress of an audit, if there has been one.
 func (t *trial) checkDisk() error { return t.needFree(leastRoom + saved.Bytes(string(t.dir))) }
