@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"meridian.example/cadastre/internal/base/durable"
@@ -50,7 +51,7 @@ func (t *trial) planBases(ctx context.Context, next *trust.Config) error {
 		}
 		return t.asked.bases.Save(string(t.dir))
 	}
-	if t.wasProposedAsVersion2() {
+	if p := t.view.announced(); p != nil && p.RecordVersion < 3 {
 		return nil
 	}
 	if len(plan.Vouches) == 0 || plan.WantsChangeover(chain) && !plan.HasReaders(next) {
@@ -61,15 +62,17 @@ func (t *trial) planBases(ctx context.Context, next *trust.Config) error {
 	return nil
 }
 
-// wasProposedAsVersion2 reports whether the trustees signed the fence on the word that the record stays readable to earlier releases.
-// A cosigner that answers only now must not change that. A proposal that asks for the fence at once gives no such word.
-func (t *trial) wasProposedAsVersion2() bool {
-	order, _ := durable.Load(t.dir.path(FenceFile), trust.ParseFence) // without it, nothing was proposed
-	if order == nil || t.view.chain.Current().Record.Version() >= 3 {
-		return false
+// announced returns the proposal that told the trustees whether the record stays readable to earlier releases, or nil.
+// One that asks for the fence at once gives no such word.
+func (v *view) announced() *board.Proposal {
+	order, _ := durable.Load(v.dir.path(FenceFile), trust.ParseFence) // without it, nothing was proposed
+	if order == nil || v.chain.Current().Record.Version() >= 3 {
+		return nil
 	}
-	p, _ := board.ProposalIn(order)
-	return p != nil && !p.FenceAnyway && p.RecordVersion < 3
+	if p, _ := board.ProposalIn(order); p != nil && !p.FenceAnyway {
+		return p
+	}
+	return nil
 }
 
 // listBases gives a draft its bases, and with them its version.
@@ -86,7 +89,14 @@ func (d *draftStep) listBases(result *examined, record *trust.Record) error {
 	}
 	f := result.audit.Findings
 	d.asked.bases.Proven = f.Bases.Proven
-	return d.asked.bases.Fill(d.view.chain, record, result.audit.Head.Tree, func(b trust.BaseID) bool {
+	// Which bases are left is known only now. The version is what people have prepared for, unless the commander has since dropped others.
+	plan := d.asked.bases
+	if p := d.view.announced(); p != nil && p.RecordVersion < 3 {
+		plan.NoteReaders(&record.Config, false)
+	} else if p != nil && slices.Equal(p.DropBases, plan.Drop) {
+		plan.NewestRecord = true
+	}
+	return plan.Fill(d.view.chain, record, result.audit.Head.Tree, func(b trust.BaseID) bool {
 		// From there on a cut may follow another branch than the one that the base is on.
 		return f.AtRisk != nil && b.Size > f.AtRisk.First || f.Bases.MayBeFalse(b)
 	})

@@ -11,8 +11,11 @@ import (
 
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/baselist"
+	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/basestore"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
@@ -138,5 +141,35 @@ func TestANewRegistryKeepsItsBasesThoughManyCosignersAreDown(t *testing.T) {
 	setDown(true, s.mirrors[0])
 	if record := s.recover().Record; record.Version() != 3 || !slices.Equal(listed(record), truths) {
 		t.Errorf("a record of version %d lists %v", record.Version(), listed(record))
+	}
+}
+
+func TestTheRecordHasTheVersionThatWasProposed(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(*scene)
+		want    int
+	}{
+		"the only base proves false": {func(s *scene) { s.vouch(trusttest.Base(100)) }, 3},
+		"entries before the base may be given up": {func(s *scene) {
+			s.vouchBothWays(100)
+			s.options.Ruling = new(ruling.Draft)
+			s.options.Ruling.GiveUp.Entries = []stitch.Span{{First: 50, End: 51}}
+		}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, history.Standard)
+			c.prepare(s)
+			proposed := 0
+			s.options.Signatures.AtHand = nil
+			s.options.Propose = func(p *board.Proposal) error {
+				proposed = max(p.RecordVersion, 2)
+				return nil
+			}
+			s.signApart(s.waiting(recovery.FenceFile, 0), 0, 1, 2)
+			atFence := proposed
+			if draft := must(trust.ParseRecord(s.waiting(recovery.RecordFile, 0))); atFence != c.want || draft.Version() != c.want {
+				t.Errorf("version %d was proposed, and the record has %d: want %d", atFence, draft.Version(), c.want)
+			}
+		})
 	}
 }

@@ -39,7 +39,7 @@ func (q *request) proposal(o *Options, reason string) (*board.Proposal, error) {
 	p := board.Propose(trust.Recovery, e, reason)
 	p.Config, p.Pool, p.Operators, p.Ruling = config, pool, q.operators, q.nextRuling()
 	p.Members, p.DropBases, p.CutAt, p.FenceAnyway = o.Members, q.bases.Drop, q.cutAt, o.FenceAnyway
-	p.SetVersion(e, q.bases.Version(q.view.chain, &config, p.Ruling.KnownReach()))
+	p.SetVersion(e, q.bases.Version(q.view.chain, &config, p.Ruling.NamedReach()))
 	return p, nil
 }
 

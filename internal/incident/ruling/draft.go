@@ -221,6 +221,15 @@ func (d *Draft) ReachBesidesRuling() uint64 {
 	return reach
 }
 
+// NamedReach is the lowest index that any item of the draft names.
+func (d *Draft) NamedReach() uint64 {
+	reach := min(d.KnownReach(), d.ReachBesidesRuling())
+	if d.VoidIrregular != nil {
+		return min(reach, d.VoidIrregular.First)
+	}
+	return reach
+}
+
 // ReachesLike reports whether two drafts are sure to reach back to the same entry.
 func (d *Draft) ReachesLike(other *Draft) bool {
 	type reach struct {
@@ -228,10 +237,7 @@ func (d *Draft) ReachesLike(other *Draft) bool {
 		since int64
 	}
 	of := func(d *Draft) reach {
-		r := reach{min(d.KnownReach(), d.ReachBesidesRuling()), math.MaxInt64}
-		if d.VoidIrregular != nil {
-			r.index = min(r.index, d.VoidIrregular.First)
-		}
+		r := reach{d.NamedReach(), math.MaxInt64}
 		for _, theft := range d.Stolen {
 			if theft.From == nil {
 				r.since = min(r.since, theft.Since.Unix())
