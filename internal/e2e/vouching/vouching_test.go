@@ -226,13 +226,14 @@ func TestVouchesTravelInAFolderAndFromAnOfflineKey(t *testing.T) {
 func TestTheMonitorSendsABaseThatItHasLongPassed(t *testing.T) {
 	b, folder := newBoard(t), t.TempDir()
 	size := b.sitInTurn("--out", folder)
+	b.sit(0, 3, "--out", folder) // or the fifth would start before the base, so as to sign it
 	b.grow()
 	dir := t.TempDir()
 	b.JSON(0, "audit", "--trust", b.Trust, "--dir", dir)
 	b.run(0, "bases", "publish", folder)
 	b.startUntil(b.Command("audit", "--follow", "--trust", b.Trust, "--dir", dir), "the mirrors now have the base")
-	b.newestIs(size, 0, 1, 2)
-	b.startsAt(b.sit(0, 0), size)
+	b.newestIs(size, 0, 1, 2, 3)
+	b.startsAt(b.sit(0, 4), size)
 }
 
 func TestASittingRaisesTheAlarmAtAColleaguesFalseBase(t *testing.T) {
@@ -314,13 +315,13 @@ func TestAForgeryIsNotLaunderedAndTheRecoveryVouchesForItsHead(t *testing.T) {
 	b := newBoard(t)
 	b.StopReplicas()
 	forged, size := b.forge("198.51.100.0/24")
-	for trustee := range 4 { // The last starts from the base, so only the carry can tell it.
-		r := b.sit(findings.FoundStatus, trustee%3)
-		if r.Alarm == nil || r.Alarm.Index != forged || (r.Base != nil) != (trustee == 3) {
+	for trustee := range 5 { // The last has signed nothing and starts from the base, so only the carry can tell it.
+		r := b.sit(findings.FoundStatus, trustee)
+		if r.Alarm == nil || r.Alarm.Index != forged || (r.Base != nil) != (trustee == 4) {
 			t.Fatalf("sitting %d starts from %v, with the alarm %+v", trustee, r.Base, r.Alarm)
 		}
 	}
-	b.newestIs(size, 0, 1, 2)
+	b.newestIs(size, 0, 1, 2, 3)
 	_, head := b.forge("192.0.2.0/24")
 
 	record, open := b.draftRecovery()
@@ -338,6 +339,8 @@ func TestAForgeryIsNotLaunderedAndTheRecoveryVouchesForItsHead(t *testing.T) {
 	b.run(0, "bases", "publish", stick, "--dir", offline)
 	b.newestIs(head, 0, 1, 2)
 	b.startsAt(b.sit(0, 0), head)
+	b.startsAt(b.sit(0, 3), size) // so as to sign it too
+	b.startsAt(b.sit(0, 4), head)
 }
 
 func TestANewTrusteeSitsFromItsPredecessorsBase(t *testing.T) {
