@@ -6,7 +6,7 @@
 
 **Cause.** A reply has 198 bytes for each holder in the order, and a trustee's letter could have 64 KiB.
 
-**Fix.** A trustee's letter may have 2 MiB. An order travels with the record only if, with every trustee's signature, it fits the letters both ways. A larger one is left out, the trustees' screens say so, and they sign it once the epoch is open. If mirrors that are not yet upgraded refuse the long letter, the trustee posts the record's signature alone.
+**Fix.** A trustee's letter may have 2 MiB. An order travels with the record only if, with every trustee's signature, it fits the letters both ways. A larger one is left out, the trustees' screens say so, and they sign it once the epoch is open. If mirrors that are not yet upgraded refuse the long letter, the trustee posts the record's signature alone. An earlier commander or trustee is [still stranded](board2-one-old-party-strands-many-member-keys.md).
 
 **Tests.** `TestHundredsOfMembersGetTheirKeysThroughTheMailbox`, in `internal/e2e/board`; `TestAnOrderThatIsTooLargeToTravelIsKeptForLater`; `TestTheRecordsSignatureGetsPastMirrorsThatTakeNoLongLetter`; and `TestEveryRecoveryThatPassesItsTrialCanFinish`.
 

@@ -92,7 +92,9 @@ func (f *attendFlags) run(cmd *cobra.Command) (err error) {
 		}
 		// An epoch that was closed from the start, and in which nothing was proposed, may be from before the incident.
 		if isPast := s.beganFenced && s.notes.Epoch == 0; !isPast {
-			return s.finish(cmd, next)
+			if err := s.finish(cmd, next); !errors.Is(err, errCalledOn) {
+				return err
+			}
 		}
 	}
 }
@@ -185,7 +187,8 @@ func (s *session) followOpening(ctx context.Context, cmd *cobra.Command, client 
 	ctx, cancel := context.WithCancel(ctx)
 	var following sync.WaitGroup
 	following.Go(func() {
-		if attendance.AwaitOpening(ctx, client, chain, s.rivalWarner(ctx, client, chain)) {
+		hasRival := s.rivalWarner(ctx, client, chain)
+		if attendance.AwaitOpening(ctx, client, chain, func() { hasRival() }) {
 			updateTrustFile(cmd, s.console, chain)
 			s.isUnopened.Store(false)
 		}
@@ -193,16 +196,17 @@ func (s *session) followOpening(ctx context.Context, cmd *cobra.Command, client 
 	return func() { cancel(); following.Wait() }
 }
 
-// rivalWarner returns a function that looks for a rival of the chain's newest record, until it has told of one.
-func (s *session) rivalWarner(ctx context.Context, client *cosign.Client, chain *trust.Chain) func() {
+// rivalWarner returns a function that looks for a rival of the chain's newest record, until it has told of one. It reports whether it has.
+func (s *session) rivalWarner(ctx context.Context, client *cosign.Client, chain *trust.Chain) func() bool {
 	isTold, began := false, time.Now()
-	return func() {
+	return func() bool {
 		if !isTold && time.Since(began) > usualOpening && attendance.HasRival(ctx, client, chain) {
 			isTold = true
 			s.warn("some cosigners hold ANOTHER RECORD for epoch %d than this one, %.16s, and you see proposals only for this one. "+
 				"Ask the commander, by voice, which record the next recovery follows. If it is the other, put the commander's trust file in place of yours, and restart this command",
 				chain.Current().Number, chain.Current().Digest)
 		}
+		return isTold
 	}
 }
 
@@ -244,6 +248,9 @@ func signersOf(chain *trust.Chain, record *trust.Record) (names []string) {
 	return names
 }
 
+// errCalledOn says that the next epoch needs a session before it has opened: its record has a rival, which only another recovery settles.
+var errCalledOn = errors.New("the trustee is needed in the next epoch")
+
 // finish ends a session, given a chain that has the record which closed its epoch.
 func (s *session) finish(cmd *cobra.Command, next *trust.Chain) error {
 	record := next.Epoch(s.chain.Current().Number + 1).Record
@@ -254,12 +261,22 @@ func (s *session) finish(cmd *cobra.Command, next *trust.Chain) error {
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), openingWaits)
 	defer cancel()
-	isOpen := attendance.AwaitOpening(ctx, s.client, next, s.rivalWarner(ctx, s.client, next))
+	hasRival, isCalledOn := s.rivalWarner(ctx, s.client, next), false
+	isOpen := attendance.AwaitOpening(ctx, s.client, next, func() {
+		// The epoch may open in spite of a rival, so this waits for a proposal. Only a session can get an offline key the pass to see one.
+		if hasRival() && (s.key == nil || isCalled(ctx, next, s.key)) {
+			isCalledOn = true
+			cancel()
+		}
+	})
 	if cmd.Context().Err() != nil {
 		return errInterrupted
 	}
 	s.notes.Finished = true
-	if s.saveNotes(); !isOpen {
+	if s.saveNotes(); isCalledOn {
+		return errCalledOn
+	}
+	if !isOpen {
 		return command.Unfinished(fmt.Sprintf("the record has its quorum, but epoch %d has not opened: ask the commander, and attend again if another recovery is needed", record.Epoch))
 	}
 	updateTrustFile(cmd, s.console, next)

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/rules"
@@ -57,6 +58,9 @@ func (s *session) fenceScreen(o *attendance.Offer) (string, *attendance.Shown) {
 		impact := impactBefore(f, o.Proposal)
 		shown.Effect = attendance.EffectOf(f, impact, mostShown)
 		fmt.Fprintf(&w, "\nBy this machine's own replay of %s entries, to which later ones can add:\n%s\n", explain.Commas(int(f.Head.Size)), describeImpact(f, impact))
+		if spans := s.readiness.Readable; spans != nil {
+			fmt.Fprintf(&w, "WARNING: %s.\n", recheck.WarnOfReadable(spans, s.desk.Path()))
+		}
 	default:
 		fmt.Fprintf(&w, "\nNOT YET KNOWN: who loses and gains, since this machine has not finished its replay. You will see that before you sign the record.\n%s", describeDraft(shown.Ruling))
 	}

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/incident/attendance"
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/node/cosigners"
@@ -369,6 +370,9 @@ func (s *session) reply(o *attendance.Offer) board.Reply {
 	case o == nil:
 	case o.Record == nil && s.isReady(o), o.Record != nil && s.isRight(o):
 		r.SetReady(s.chain.Current(), s.readiness.Checkpoint)
+		if spans := s.readiness.Readable; spans != nil && o.Record == nil {
+			r.Why = fmt.Sprintf("can read %s: if the commander cannot, this trustee's copy is a --source", findings.FirstFewSpans(spans))
+		}
 	default:
 		r.State = board.Checking
 	}
@@ -423,6 +427,10 @@ func (s *session) afterSigning(ctx context.Context) {
 	short.Signatures = map[trust.Hash]sig.Signature{digest: reply.Signatures[digest]}
 	s.mail.SetShort(short)
 	s.mail.Set(reply)
+	if len(s.mail.Body()) > mailbox.ShortNote {
+		s.sayOnce("long", "Your signatures make a letter that a commander on release 0.18.0 or earlier cannot read. If the commander does not see them, send %s.",
+			s.desk.Path(attendance.Signed, attendance.RecordFile))
+	}
 	s.sayOnce("signed", "You have signed the record. Waiting for epoch %d to open.", s.signedRecord.Epoch)
 	if s.right != nil && s.right.offer.Record.Digest() != s.signedRecord.Digest() {
 		s.right = nil

@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -13,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -320,9 +322,8 @@ func TestTrusteesWhoLeftOneIncidentEarlyAreAskedInTheNext(t *testing.T) {
 	signer.attend().asks(fenceQuestion, words)
 }
 
-func TestARecordThatHasNotOpenedStaysOutOfTheTrustFileAndItsRivalIsNamed(t *testing.T) {
-	s := newScene(t)
-	var chains []*trust.Chain
+// rivalRecords has two commanders each get a record signed. teach gives one of the two to half of the cosigners.
+func (s scene) rivalRecords() (chains []*trust.Chain, teach func(side int)) {
 	for range 2 {
 		commander := s.operator()
 		for _, paper := range []string{"audit/fence", "audit/record"} {
@@ -335,12 +336,34 @@ func TestARecordThatHasNotOpenedStaysOutOfTheTrustFileAndItsRivalIsNamed(t *test
 		chains = append(chains, site.Must(s.Founding.Extend(record)))
 	}
 	client, cosigners := cosign.NewClient(nil), s.Founding.Current().Config.Cosigners()
-	defer client.Close()
-	teach := func(side int) {
+	s.Cleanup(client.Close)
+	return chains, func(side int) {
 		for i := side; i < len(cosigners); i += 2 {
 			s.Check(client.OpenEpoch(s.Context(), cosigners[i], chains[side]))
 		}
 	}
+}
+
+func TestARunningAttendIsAskedAboutTheRecoveryThatSettlesARivalRecord(t *testing.T) {
+	s := newScene(t)
+	attending := s.trustee(3).attend()
+	attending.await("Nothing is proposed yet")
+	chains, teach := s.rivalRecords()
+	teach(0)
+	teach(1)
+	shown, followed := attending.await(`than this one, ([0-9a-f]+),`), chains[0]
+	if !strings.HasPrefix(followed.Current().Digest.String(), shown) {
+		followed = chains[1]
+	}
+	commander := s.trustee(4)
+	s.Check(os.WriteFile(commander.path("trust"), followed.Marshal(), 0o600))
+	recovering := commander.start(recoverArgs("--wait", "--fence-anyway")...)
+	attending.asks(fenceQuestion, recovering.words())
+}
+
+func TestARecordThatHasNotOpenedStaysOutOfTheTrustFileAndItsRivalIsNamed(t *testing.T) {
+	s := newScene(t)
+	_, teach := s.rivalRecords()
 	teach(0)
 	trustee := s.trustee(0)
 	attending := trustee.attend()
@@ -351,4 +374,23 @@ func TestARecordThatHasNotOpenedStaysOutOfTheTrustFileAndItsRivalIsNamed(t *test
 	if trustee.chain().Current().Number != 1 {
 		t.Error("the trust file has a record that may never open")
 	}
+}
+
+func TestTrusteesWhoHoldTheLostEntriesSaySoBeforeTheFence(t *testing.T) {
+	s := newScene(t)
+	member, commander := s.Client(), s.operator()
+	acme, key := s.Enrol(member, "ACME")
+	lost, later := s.Allocate(member, acme, key, "10.200.0.0/24"), s.Allocate(member, acme, key, "10.201.0.0/24")
+	holder := s.trustee(0)
+	s.Check(os.WriteFile(holder.path("receipt"), lost.Marshal(), 0o600))
+	s.Check(os.WriteFile(commander.path("receipt"), later.Marshal(), 0o600))
+	disks := s.LoseEntry(lost.Entry)
+	holding, lacking := holder.attend(append(disks, "--receipt", "receipt")...), s.trustee(1).attend(disks...)
+	s.trustee(2).attend(disks...)
+	givesUp := s.Ruling(fmt.Sprintf(`{"give_up": {"entries": [{"first": 1, "end": %d}]}, "revive_untried": true}`, later.Index))
+	recovering := commander.start(recoverArgs(append(disks, "--wait", "--receipt", "receipt", "--ruling", givesUp)...)...)
+	words, all := recovering.words(), stitch.Span{First: 1, End: later.Index}.String()
+	s.Expect(holding.asks(fenceQuestion, words), "could read "+all, "BEFORE you sign the fence", "mine/copy")
+	s.Expect(lacking.asks(fenceQuestion, words), "!could read "+all)
+	recovering.await("can read " + all)
 }

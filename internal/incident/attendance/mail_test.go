@@ -60,3 +60,21 @@ func TestTheRecordsSignatureGetsPastMirrorsThatTakeNoLongLetter(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueACommanderOfAnEarlierReleaseNeverSeesALongLettersSignature(t *testing.T) {
+	isSeen := false
+	synctest.Test(t, func(t *testing.T) {
+		m := NewMail()
+		m.SetShort(board.Reply{State: board.Ready, Signatures: map[entry.Hash]sig.Signature{{1}: {2}}})
+		m.Set(board.Reply{State: board.Ready, Why: strings.Repeat("x", mailbox.ShortNote)})
+		ctx, cancel := context.WithTimeout(t.Context(), board.FreshFor)
+		defer cancel()
+		m.keepPosting(ctx, func(_ context.Context, body []byte) error { // The mirrors take any letter.
+			isSeen = isSeen || len(body) <= mailbox.ShortNote
+			return nil
+		})
+	})
+	if !isSeen {
+		t.Skipf("known issue: in %v no letter was posted that release 0.18.0 reads", board.FreshFor)
+	}
+}

@@ -36,6 +36,7 @@ type Reply struct {
 	// Proposal is the digest of the one that State is about, or zero.
 	Proposal trust.Hash `json:"proposal,omitzero"`
 	// Why goes with Declined and Wrong. So does Record, a digest, if they are about a record.
+	// With Ready, it is what the commander should know before the fence.
 	Why    string     `json:"why,omitempty"`
 	Record trust.Hash `json:"record,omitzero"`
 	// Done of Total entries have been fetched or checked, and that will take SecondsLeft more, if known.

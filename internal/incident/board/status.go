@@ -131,9 +131,10 @@ func (b *Board) Overview(now time.Time) (_ *Status, several []*Status) {
 		for i := range s.Trustees {
 			s.Trustees[i].Signed, s.Trustees[i].SignedFence, s.Trustees[i].SignedRecord = false, false, false
 		}
-		if b.Writes == cosigners.Stopped {
+		switch b.Writes {
+		case cosigners.Stopped:
 			s.Next = "Writes are stopped. " + s.Next
-		} else if b.Writes == cosigners.PartlyFenced {
+		case cosigners.PartlyFenced:
 			s.Next = MayStillWrite + " " + s.Next
 		}
 	}
@@ -247,6 +248,8 @@ func (r PostedReply) standing(proposal, record trust.Hash, lags bool, now time.T
 		return Waiting, ""
 	case r.State == Ready && lags:
 		return Stale, "its check lags behind the log"
+	case r.State == Ready && r.Why != "":
+		return Ready, fmt.Sprintf("%.300q", r.Why)
 	case r.State != Fetching && r.State != Checking || r.Total == 0:
 		return r.State, ""
 	}

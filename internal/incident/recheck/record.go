@@ -5,14 +5,17 @@ package recheck
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -106,10 +109,34 @@ func FaultsOf(a *audit.Auditor, r *audit.Result, record *trust.Record) (faults F
 		held, wholeTile := settle.CountHeld(r.Head.Tree, span)
 		text := fmt.Sprintf("it gives up %s as lost, and this machine could read some of them (%d)", span, held)
 		if wholeTile {
-			wrong("%s", text)
+			wrong("%s: %s", text, giveCopy(a.Dir))
 		} else if held > 0 {
 			faults.Warnings = append(faults.Warnings, text)
 		}
 	}
 	return faults
+}
+
+func giveCopy(dir string) string {
+	return fmt.Sprintf("give the commander %s, and any --source of yours, to name as a --source", filepath.Join(dir, workdir.CopyDir))
+}
+
+// WarnOfReadable says before the fence what FaultsOf would say of the record, when writes are stopped. dir is the trustee's.
+func WarnOfReadable(spans []stitch.Span, dir string) string {
+	return fmt.Sprintf("this machine could read %s, which the ruling would give up if the commander cannot. Your check may then refuse the record, with writes stopped. "+
+		"BEFORE you sign the fence, ask whether the commander lacks any of those, and if so %s", findings.FirstFewSpans(spans), giveCopy(dir))
+}
+
+// readAmong returns the parts of some spans that a replay of size entries did not go without.
+func readAmong(spans []stitch.Span, size uint64, gaps replay.Gaps) (read []stitch.Span) {
+	for _, span := range stitch.Join(spans) {
+		first, end := span.First, min(span.End, size)
+		for _, gap := range append(gaps.Within(first, end), replay.Gap{First: end, End: end}) {
+			if first < gap.First {
+				read = append(read, stitch.Span{First: first, End: gap.First})
+			}
+			first = gap.End
+		}
+	}
+	return read
 }

@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 const (
@@ -76,6 +77,8 @@ type Readiness struct {
 	IsProvisional bool
 	// Findings are those that were last described.
 	Findings *findings.Findings
+	// Readable are the entries that the draft gives up, and that the check has read. Only the commander knows whether it has them too.
+	Readable []stitch.Span
 }
 
 func (s *Standby) readiness() Readiness {
@@ -88,7 +91,14 @@ func (s *Standby) readiness() Readiness {
 	if newest := s.head.Head.SavedNote; newest != nil && newest.Size <= s.Auditor.From.Findings.Head.Size {
 		note = newest
 	}
-	return Readiness{Ruling: ruling, IsProvisional: s.isProvisional, Checkpoint: note, Findings: s.preview.findings}
+	return Readiness{Ruling: ruling, IsProvisional: s.isProvisional, Checkpoint: note, Findings: s.preview.findings, Readable: s.readable(s.Auditor.From)}
+}
+
+func (s *Standby) readable(r *audit.Result) []stitch.Span {
+	if len(s.Auditor.Draft.GiveUp.Entries) == 0 {
+		return nil
+	}
+	return readAmong(s.Auditor.Draft.GiveUp.Entries, r.Replay.Size, r.Replay.Gaps)
 }
 
 // Follow audits the registry and follows it, until ctx or waiting ends. The end of waiting lets a replay finish, since Decide would only repeat it.
@@ -282,6 +292,9 @@ func (s *Standby) sayIfReady(waiting context.Context, r *audit.Result, took time
 	}
 	if !s.Auditor.Draft.Digest().IsZero() {
 		under = ", under the ruling"
+	}
+	if spans := s.readable(r); spans != nil {
+		log.Printf("WARNING: %s", WarnOfReadable(spans, s.Auditor.Dir))
 	}
 	log.Printf("ready: %d entries%s; waiting for the record", r.Findings.Head.Size, under)
 	if base := r.Findings.Base; base != nil && under == "" {
