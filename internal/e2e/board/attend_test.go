@@ -392,5 +392,7 @@ func TestTrusteesWhoHoldTheLostEntriesSaySoBeforeTheFence(t *testing.T) {
 	words, all := recovering.words(), stitch.Span{First: 1, End: later.Index}.String()
 	s.Expect(holding.asks(fenceQuestion, words), "could read "+all, "BEFORE you sign the fence", "mine/copy")
 	s.Expect(lacking.asks(fenceQuestion, words), "!could read "+all)
-	recovering.await("can read " + all)
+	for !strings.Contains(recovering.text(), "can read "+all) { // which may come before the words
+		s.pause()
+	}
 }
