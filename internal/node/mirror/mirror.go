@@ -226,7 +226,9 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 func (m *Mirror) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		m.refill(ctx)
+		if again := m.refill(ctx); again != nil {
+			wg.Go(again)
+		}
 		m.fetchSeed(ctx)
 		m.archive.Maintain(ctx)
 	})

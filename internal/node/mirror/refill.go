@@ -3,19 +3,36 @@ package mirror
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/store/archive/logstore"
 )
 
 // refill fetches from peers the cosigned entries that damage has cost the log. The leader's
 // next push brings them too, so the lock is held only to write, and whichever is quicker wins.
-func (m *Mirror) refill(ctx context.Context) {
+// If the first try fails, it returns a function that keeps trying, since the peers may be refilling too.
+func (m *Mirror) refill(ctx context.Context) (again func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	goal, short := m.expectRefill(cancel)
-	if !short {
-		return
+	if !short || m.tryRefill(ctx, goal) {
+		cancel()
+		return nil
 	}
+	return func() {
+		defer cancel()
+		for pause := time.Second; sleep.For(ctx, pause); pause = min(2*pause, longestRefillPause) {
+			if epochEnded := goal.Guard(func() error { return nil }); epochEnded != nil || m.tryRefill(ctx, goal) {
+				return
+			}
+		}
+	}
+}
+
+// longestRefillPause is long, since each try has the archive checked again.
+const longestRefillPause = 5 * time.Minute
+
+func (m *Mirror) tryRefill(ctx context.Context, goal logstore.Goal) (done bool) {
 	err := m.archive.CatchUpTo(ctx, goal)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -26,6 +43,7 @@ func (m *Mirror) refill(ctx context.Context) {
 		err = nil
 	}
 	m.config.Logger.Warn("the log was shorter than the last checkpoint cosigned", "cosigned", goal.Size, "now", m.archive.Log.Size(), "error", err)
+	return err == nil
 }
 
 // expectRefill returns the last tree cosigned, if the log is short of it. Stop is called once it is not.

@@ -7,7 +7,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/sig"
 )
 
 func TestMirrorCosignsWhileItRefillsFromASilentCopy(t *testing.T) {
@@ -38,4 +42,30 @@ func TestMirrorCosignsWhileItRefillsFromASilentCopy(t *testing.T) {
 		t.Fatal("the round waited until the silent copy was given up")
 	}
 	f.save([]byte("the next round"))
+}
+
+func TestMirrorRefillsFromAPeerThatWasShortAtFirst(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	f := setUp(t)
+	f.save(logtest.Tiny(0, 0, 10)...)
+	log := f.mirror.archive.Log
+	size := log.Size()
+	entries, err := log.Read(0, int(size), new(segment.Buffer))
+	must(t, err)
+	peer, err := archive.Open(t.TempDir(), archive.Options{})
+	must(t, err)
+	defer peer.Close()
+	server := httptest.NewServer(peer.Handler(func(sig.PublicKey) bool { return true }))
+	defer server.Close()
+	f.mirror.archive.SetPeers([]string{server.URL}, nil)
+	must(t, log.Truncate(5))
+	again := f.mirror.refill(t.Context())
+	if again == nil {
+		t.Fatal("the mirror gave up after one try")
+	}
+	must(t, peer.Log.Append(entries))
+	if again(); log.Size() != size {
+		t.Errorf("the log has %d of %d entries", log.Size(), size)
+	}
 }

@@ -102,7 +102,9 @@ func numberIn(note []byte) checkpoint.Number {
 	return trust.NumberOf(signed.Checkpoint)
 }
 
-func openDirectory(dir string) (*Copy, error) {
+func openDirectory(dir string) (*Copy, error) { return openDirectoryWith(dir, logstore.OpenCopy) }
+
+func openDirectoryWith(dir string, openLog func(string) (*logstore.Copy, error)) (*Copy, error) {
 	if _, err := checkMarker(dir); err != nil {
 		return nil, err
 	}
@@ -116,7 +118,7 @@ func openDirectory(dir string) (*Copy, error) {
 		return files, next
 	}
 	_, recordsErr := records()
-	log, err := logstore.OpenCopy(LogDir(dir))
+	log, err := openLog(LogDir(dir))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a replica's or mirror's data, a backup or a seed: %w", dir, err)
 	}

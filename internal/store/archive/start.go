@@ -79,7 +79,7 @@ func CheckSeed(dir string, trusted *trust.Chain) error {
 
 // proveSeed checks the seed in dir, whose latest sound record is of that epoch.
 func proveSeed(dir string, trusted *trust.Chain, epoch uint64) (*Proven, error) {
-	from, err := openDirectory(dir)
+	from, err := openDirectoryWith(dir, logstore.OpenCurrent) // No hash proves what lies past the checkpoint.
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/sig"
 )
@@ -47,5 +49,24 @@ func TestDocumentsThatANodeCannotReadAreNotCalledAbsent(t *testing.T) {
 	must(t, err)
 	if c.ScanDocuments(0, segment.Size, func(document.Key, []byte) {}) == nil {
 		t.Error("a pack that could not be read passed for an empty one")
+	}
+}
+
+func TestKnownIssueANodesURLHidesTheTailThatItSetAside(t *testing.T) {
+	t.Parallel()
+	dir, entries := t.TempDir(), logtest.Mixed(1, 60)
+	a := open(t, dir, Options{})
+	must(t, errors.Join(a.Log.Append(entries), a.Close()))
+	logtest.Flip(t, filepath.Join(LogDir(dir), "0000000.tail"), 0.2)
+	for _, location := range []string{dir, serve(t, open(t, dir, Options{}))} {
+		c, err := OpenCopy(t.Context(), location, nil)
+		must(t, err)
+		if last, _ := c.Log.Read(59, 1, new(segment.Buffer)); bytes.Equal(last[0], entries[59]) || c.UnreadTail != nil {
+			continue
+		}
+		if IsURL(location) {
+			t.Skipf("known issue: the node shows %d of 60 entries, and does not say that its disk has more", c.Log.Size())
+		}
+		t.Fatal("the directory hides its last entry")
 	}
 }

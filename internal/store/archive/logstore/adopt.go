@@ -69,6 +69,11 @@ func (l *Log) replace(next func() (Skeleton, error)) error {
 	if err := s.check(); err != nil {
 		return err
 	}
+	for _, t := range l.tails {
+		if err := t.cutDamage(); err != nil { // The file is about to be replaced.
+			return err
+		}
+	}
 	before, err := skeletonFiles(l.dir)
 	if err != nil {
 		return err

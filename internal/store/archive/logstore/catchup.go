@@ -47,6 +47,18 @@ func (l *Log) CatchUpFrom(ctx context.Context, from Copies, goal Goal) error {
 	if l.Unloaded() {
 		return errClosed
 	}
+	err := l.catchUp(ctx, from, goal)
+	if err == nil || errors.Is(err, ErrDiverged) || ctx.Err() != nil {
+		return err
+	}
+	// Every copy may be cut short, each by other damage.
+	if mended, ok := l.withSetAside(from, goal.Size); ok && l.catchUp(ctx, mended, goal) == nil {
+		return nil
+	}
+	return err
+}
+
+func (l *Log) catchUp(ctx context.Context, from Copies, goal Goal) error {
 	start := l.Size()
 	if start >= goal.Size {
 		if have, err := l.Root(goal.Size); err != nil || have == goal.Root {

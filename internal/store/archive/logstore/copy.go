@@ -27,12 +27,23 @@ type Copy struct {
 	unread []error
 }
 
-// OpenCopy fails only if dir cannot be listed.
-func OpenCopy(dir string) (*Copy, error) {
+// OpenCopy reads all that dir holds, with the tails that its node set aside. It fails only if dir cannot be listed.
+func OpenCopy(dir string) (*Copy, error) { return openCopyOf(dir, true) }
+
+// OpenCurrent is OpenCopy without the tails that were set aside, which may hold entries that the node has since dropped.
+func OpenCurrent(dir string) (*Copy, error) { return openCopyOf(dir, false) }
+
+func openCopyOf(dir string, withSetAside bool) (*Copy, error) {
 	c := &Copy{dir: dir, segments: segment.NewDir(dir), tails: map[uint64]*copiedTail{}}
 	// Tails come first: one that a live log removes meanwhile is in a segment by then.
-	if err := c.openTails(); err != nil {
+	left := &tailLimits{files: maxTails, gaps: maxGaps, bytes: maxTailBytes}
+	if err := c.openTails(left); err != nil {
 		return nil, err
+	}
+	if withSetAside {
+		if err := c.addSetAside(left); err != nil {
+			return nil, err
+		}
 	}
 	chunks, holes, _ := readTree(dir) // The segments make the same claims.
 	c.holes, c.sealed, c.dead = holes, uint64(len(chunks)), MaxSize/segment.ChunkSize

@@ -29,19 +29,21 @@ var ErrTailLimit = errors.New("the tails are more or larger than a node leaves; 
 // A copiedTail is where a tail file has its frames. The file stays open until the Copy
 // is garbage, so that it is still read after a live log has replaced it.
 type copiedTail struct {
-	file    *os.File
+	files   []*os.File // the tail, and then those set aside that fill it
 	first   uint64
 	entries []place
 	gaps    int
-	// isSpare says that the tail itself is damaged, and file is its spare.
+	// isSpare says that the tail itself is damaged, and its spare is read instead.
 	isSpare bool
 }
 
 // A place locates one entry. Its offset is 0 if it has no frame.
 type place struct {
 	offset int64
+	sum    uint32
 	length uint16
 	intact bool
+	file   uint8 // among its tail's, of which there are at most maxTails
 }
 
 func (p place) end() int64 { return p.offset + int64(p.length) }
@@ -49,7 +51,7 @@ func (p place) end() int64 { return p.offset + int64(p.length) }
 func (t *copiedTail) end() uint64 { return t.first + uint64(len(t.entries)) }
 
 // openTails finds the frames of each tail, up to the limits.
-func (c *Copy) openTails() error {
+func (c *Copy) openTails(left *tailLimits) error {
 	chunks, err := listTails(c.dir)
 	if err != nil {
 		return err
@@ -59,34 +61,53 @@ func (c *Copy) openTails() error {
 		i, _ := slices.BinarySearch(chunks, uint64(len(sealed)))
 		chunks = slices.Concat(chunks[i:], chunks[:i])
 	}
-	gaps, room := 0, maxTailBytes
 	for _, chunk := range chunks {
-		path := filepath.Join(c.dir, tailName(chunk))
-		if len(c.tails) == maxTails || gaps > maxGaps || room < 0 {
-			c.unread = append(c.unread, fmt.Errorf("%s: %w", path, ErrTailLimit))
+		path, room := filepath.Join(c.dir, tailName(chunk)), left.bytes
+		t, size, err := left.open(path, chunk)
+		if err != nil {
+			c.unread = append(c.unread, err)
+		}
+		if t == nil && errors.Is(err, ErrTailLimit) {
 			break
 		}
-		f, info, err := segment.OpenRegular(path)
-		if err != nil {
-			c.unread = append(c.unread, err)
+		if t == nil {
 			continue
 		}
-		t := &copiedTail{file: f, first: chunk * segment.ChunkSize}
-		err = scanTail(upTo(f, room), chunk, t.add)
-		if err == nil && info.Size() > room {
-			err = fmt.Errorf("%s: %w", path, ErrTailLimit)
-		}
-		if err != nil {
-			c.unread = append(c.unread, err)
-		}
-		if err == nil && !t.isWhole(info.Size()) {
+		if err == nil && !t.isWhole(size) {
+			left.gaps += t.gaps
 			t = t.orSpare(path+SpareSuffix, room)
+			left.gaps -= t.gaps
 		}
 		c.tails[chunk] = t
-		gaps += t.gaps
-		room -= info.Size()
 	}
 	return nil
+}
+
+// tailLimits are what is left of the limits on one directory.
+type tailLimits struct {
+	files, gaps int
+	bytes       int64
+}
+
+// open finds the frames of one file, and returns its size. After an error it may still return those that it found.
+func (left *tailLimits) open(path string, chunk uint64) (*copiedTail, int64, error) {
+	overLimit := fmt.Errorf("%s: %w", path, ErrTailLimit)
+	if left.files == 0 || left.gaps < 0 || left.bytes < 0 {
+		return nil, 0, overLimit
+	}
+	f, info, err := segment.OpenRegular(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	t := &copiedTail{files: []*os.File{f}, first: chunk * segment.ChunkSize}
+	err = scanTail(upTo(f, left.bytes), chunk, t.add)
+	if err == nil && info.Size() > left.bytes {
+		err = overLimit
+	}
+	left.files--
+	left.gaps -= t.gaps
+	left.bytes -= info.Size()
+	return t, info.Size(), err
 }
 
 // SpareSuffix marks a second copy of a tail. A segment stores the hashes of its tiles, so damage there costs one tile.
@@ -123,11 +144,11 @@ func (t *copiedTail) orSpare(path string, room int64) *copiedTail {
 	if err != nil {
 		return t
 	}
-	spare := &copiedTail{file: f, first: t.first, isSpare: true}
+	spare := &copiedTail{files: []*os.File{f}, first: t.first, isSpare: true}
 	if scanTail(upTo(f, min(room, maxTail)), t.first/segment.ChunkSize, spare.add) != nil || spare.intact() <= t.intact() {
 		t, spare = spare, t
 	}
-	_ = t.file.Close() // It was only read.
+	_ = t.files[0].Close() // It was only read.
 	return spare
 }
 
@@ -135,7 +156,7 @@ func (t *copiedTail) add(f frame) {
 	missing := f.position - len(t.entries)
 	t.gaps += missing
 	t.entries = append(t.entries, make([]place, missing)...)
-	t.entries = append(t.entries, place{f.offset + frameLen, uint16(len(f.entry)), f.intact})
+	t.entries = append(t.entries, place{offset: f.offset + frameLen, sum: f.sum, length: uint16(len(f.entry)), intact: f.intact})
 }
 
 // skipHoles passes a hole at the tail's end, which has no frames and still counts towards the size.
@@ -162,11 +183,12 @@ func (t *copiedTail) read(first uint64, out [][]byte, buf *segment.Buffer, overr
 			return segment.ErrLimit
 		}
 		start, end := places[i].offset, i+1
-		for end < len(places) && wanted(end) && places[end].offset == places[end-1].end()+frameLen && places[end].offset-start < maxTailRead {
+		for end < len(places) && wanted(end) && places[end].file == places[i].file &&
+			places[end].offset == places[end-1].end()+frameLen && places[end].offset-start < maxTailRead {
 			end++
 		}
 		data := buf.Alloc(int(places[end-1].end() - start))
-		n, err := t.file.ReadAt(data, start)
+		n, err := t.files[places[i].file].ReadAt(data, start)
 		fault = cmp.Or(fault, err)
 		for ; i < end; i++ {
 			if from, to := places[i].offset-start, places[i].end()-start; to <= int64(n) {

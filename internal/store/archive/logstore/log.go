@@ -163,7 +163,7 @@ func (l *Log) loadTail(chunk uint64) error {
 	}
 	if errors.Is(err, errDamaged) {
 		l.opts.Logger.Warn("a tail does not follow the log; its entries must come from a peer", "file", path, "size", l.size())
-		return durable.Rename(path, path+damagedSuffix)
+		return setTailAside(l.dir, chunk, durable.Rename)
 	}
 	return err
 }

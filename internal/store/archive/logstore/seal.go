@@ -118,6 +118,7 @@ func (l *Log) sealChunks(first, end uint64) error {
 	l.mu.Unlock()
 	for _, t := range done {
 		err = errors.Join(err, t.file.Close(), durable.Remove(t.file.Name()))
+		dropSetAside(l.dir, t)
 	}
 	return err
 }

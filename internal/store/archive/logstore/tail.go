@@ -100,7 +100,7 @@ func (t *tail) cutDamage() error {
 	if !t.uncut {
 		return nil
 	}
-	if err := durable.Copy(t.file.Name(), t.file.Name()+damagedSuffix); err != nil {
+	if err := setTailAside(filepath.Dir(t.file.Name()), t.first/segment.ChunkSize, durable.Copy); err != nil {
 		return err
 	}
 	if err := t.file.Truncate(t.end()); err != nil {
@@ -110,9 +110,6 @@ func (t *tail) cutDamage() error {
 	t.uncut = false
 	return nil
 }
-
-// damagedSuffix marks a file that is kept only so that a person can salvage it.
-const damagedSuffix = ".damaged"
 
 // read fills out with the entries from index first on, unchecked, unless they take more than buf may.
 func (t *tail) read(first uint64, out [][]byte, buf *segment.Buffer) error {

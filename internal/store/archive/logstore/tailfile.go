@@ -30,13 +30,17 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func tailName(chunk uint64) string { return fmt.Sprintf("%07d.tail", chunk) }
 
+func tailNumber(name string) (chunk uint64, ok bool) {
+	chunk, err := strconv.ParseUint(strings.TrimSuffix(name, ".tail"), 10, 64)
+	return chunk, err == nil && tailName(chunk) == name && chunk < MaxSize/segment.ChunkSize
+}
+
 // listTails returns the numbers of the tail files in dir, in order.
 func listTails(dir string) ([]uint64, error) {
 	files, err := os.ReadDir(dir)
 	var chunks []uint64
 	for _, f := range files {
-		c, err := strconv.ParseUint(strings.TrimSuffix(f.Name(), ".tail"), 10, 64)
-		if err == nil && tailName(c) == f.Name() && c < MaxSize/segment.ChunkSize {
+		if c, ok := tailNumber(f.Name()); ok {
 			chunks = append(chunks, c)
 		}
 	}
@@ -123,8 +127,12 @@ func readTailHeader(f io.ReaderAt) (merkle.Hash, error) {
 	return merkle.Hash(b[len(tailMagic):]), nil
 }
 
-// Tails lists the chunks that have a tail in dir, as far as that can be read.
+// Tails lists the chunks that have a tail in dir, set aside or not, as far as that can be read.
 func Tails(dir string) []uint64 {
 	chunks, _ := listTails(dir)
+	aside, _ := listSetAside(dir)
+	for _, s := range aside {
+		chunks = append(chunks, s.chunk)
+	}
 	return chunks
 }

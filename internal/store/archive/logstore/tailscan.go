@@ -36,6 +36,7 @@ type frame struct {
 	position int
 	offset   int64 // of its head
 	entry    []byte
+	sum      uint32 // of the entry, as the head has it
 	intact   bool
 }
 
@@ -113,8 +114,8 @@ func (s *tailScan) step(r *bufio.Reader, chunk uint64, offset int64) (int, error
 	if err != nil {
 		return 0, err
 	}
-	f := frame{position: position, offset: offset, entry: b[frameLen:]}
-	f.intact = crc32.Checksum(f.entry, castagnoli) == binary.BigEndian.Uint32(b[8:])
+	f := frame{position: position, offset: offset, entry: b[frameLen:], sum: binary.BigEndian.Uint32(b[8:])}
+	f.intact = crc32.Checksum(f.entry, castagnoli) == f.sum
 	s.take(f, sure)
 	if !sure && !f.intact {
 		return frameLen, nil // its length may be made up, to swallow true frames
