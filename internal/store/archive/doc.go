@@ -62,7 +62,8 @@
 // What each fault does:
 //
 //   - A torn write or flipped bit in a tail: The log opens shorter, and the rest comes from a peer. The old file
-//     stays as `*.tail.damaged`, which you may delete.
+//     stays as `*.tail.damaged` (then `-2`, and so on) until its entries are sealed. Keep it: it may be their only
+//     copy. The node, and whoever reads its directory, takes from it what hashes into the log.
 //   - A damaged tree file: It is rebuilt from the segments if the first tail confirms the result. Otherwise the
 //     log opens empty and catches up.
 //   - A record, segment, document or hints absent or damaged: Reads use another copy, and the file is mended from
