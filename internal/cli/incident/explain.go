@@ -28,6 +28,8 @@ type explainFlags struct {
 	rule, ruling string
 	// inFile is the ruling as the command last read or wrote it.
 	inFile ruling.Draft
+	// takenBack is as the directory had it when the ruling was read.
+	takenBack ruling.TakenBack
 
 	questions string
 	disputes  []string

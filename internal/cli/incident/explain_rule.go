@@ -36,7 +36,7 @@ func (f *explainFlags) voidEntry(cmd *cobra.Command, c explain.Case, index uint6
 
 // amend adds to the ruling, and audits again under it. The search sums up nothing if no key was asked about.
 func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearch) error {
-	ruling, err := f.openRuling(c)
+	ruling, err := f.openRuling(cmd, c)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 }
 
 // openRuling reads the ruling that a command is to amend, which need not exist yet.
-func (f *explainFlags) openRuling(c explain.Case) (*ruling.Draft, error) {
+func (f *explainFlags) openRuling(cmd *cobra.Command, c explain.Case) (*ruling.Draft, error) {
 	if err := f.checkHasChain(c); err != nil {
 		return nil, err
 	}
@@ -91,30 +91,30 @@ func (f *explainFlags) openRuling(c explain.Case) (*ruling.Draft, error) {
 	if err := cmp.Or(outfile.Check(f.ruling), draft.CheckIsNew(c.Chain().Effects())); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.ruling, err)
 	}
+	noted, _ := audit.ReadTriedRuling(f.dir, false) // Note reports damage
 	if draft.RulesOnChanges() {
-		noted, err := f.given(c, draft).Note(f.dir, false)
-		if err != nil {
+		if noted, err = f.given(cmd, c, draft).Note(f.dir, false); err != nil {
 			return nil, err
 		}
 		draft = noted.Draft
 	}
-	f.inFile = draft.Clone()
+	f.inFile, f.takenBack = draft.Clone(), noted.TakenBack
 	return &draft, nil
 }
 
-func (f *explainFlags) given(c explain.Case, draft ruling.Draft) audit.Given {
-	return audit.Given{Draft: draft, File: f.ruling, Epoch: c.Chain().Current().Number, Certified: c.Chain().Effects()}
+func (f *explainFlags) given(cmd *cobra.Command, c explain.Case, draft ruling.Draft) audit.Given {
+	return audit.Given{Draft: draft, File: f.ruling, Epoch: c.Chain().Current().Number, Certified: c.Chain().Effects(), Log: progress.New(cmd.ErrOrStderr())}
 }
 
 // noteAmended records a draft that is about to replace the one in the file.
 func (f *explainFlags) noteAmended(cmd *cobra.Command, c explain.Case, draft ruling.Draft) error {
-	given := f.given(c, draft)
+	given := f.given(cmd, c, draft)
 	given.Amended = &f.inFile
 	noted, err := given.Note(f.dir, false)
 	if err != nil {
 		return err
 	}
-	noted.WarnOfLoss(given, progress.New(cmd.ErrOrStderr()).Printf)
+	noted.WarnOfLoss(given, given.Log.Printf)
 	f.inFile = draft.Clone()
 	return nil
 }

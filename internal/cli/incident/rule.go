@@ -153,7 +153,7 @@ func (f *ruleFlags) open(cmd *cobra.Command) (in inquiry, draft *ruling.Draft, e
 	if err != nil {
 		return in, nil, err
 	}
-	if draft, err = f.openRuling(c); err != nil {
+	if draft, err = f.openRuling(cmd, c); err != nil {
 		return in, nil, err
 	}
 	if draft.NamesTheSame(c.Ruling) {
@@ -192,6 +192,7 @@ func (f *ruleFlags) readStep(cmd *cobra.Command, in inquiry) (step disputes.Step
 		}
 		step.Except[i].Except = append(step.Except[i].Except, item.Index)
 	}
+	step.TakenBack = f.takenBack
 	step.Void, err = f.voids(cmd, in)
 	return step, errors.Join(badStolen, badExcept, err)
 }

@@ -53,13 +53,16 @@ func (d *decisions) setStart(sale int) {
 // A trial is an inquest in which people take steps at random.
 type trial struct {
 	*inquest
-	dice      *rand.Rand
-	decided   decisions
-	sold      []string
-	logged    [][]byte
-	disputes  []string
-	irregular uint64
-	isFenced  bool
+	dice     *rand.Rand
+	decided  decisions
+	sold     []string
+	logged   [][]byte
+	disputes []string
+	// disowning has a dispute of each sale alone, and confirming one for each start and later sale.
+	disowning  []string
+	confirming map[string]string
+	irregular  uint64
+	isFenced   bool
 	// copies are the ruling's file as it was after each step.
 	copies []staleCopy
 	// certified is what an earlier recovery undid.
@@ -82,8 +85,14 @@ func newTrial(t *testing.T, seed uint64) *trial {
 		index, logged := s.sellAndKeep()
 		s.sold, s.logged = append(s.sold, index), append(s.logged, logged)
 	}
-	for _, sale := range s.sold {
-		s.disputes = append(s.disputes, s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, sale)))
+	s.confirming = map[string]string{}
+	for i, sale := range s.sold {
+		theft := at(s.sellersKey, sale)
+		s.disputes = append(s.disputes, s.accept("SELLER", s.sellersKey, "--stolen", theft))
+		s.disowning = append(s.disowning, s.accept("SELLER", s.sellersKey, "--not-mine", sale))
+		for _, later := range s.sold[i+1:] {
+			s.confirming[theft+later] = s.accept("SELLER", s.sellersKey, "--stolen", theft, "--mine", later)
+		}
 	}
 	s.StopReplicas()
 	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
@@ -286,6 +295,41 @@ func (s *trial) slip(dice *rand.Rand) {
 	s.wantVerdicts("a slip")
 }
 
+// pester repeats disputes against what the trustees have decided, perhaps after a look at their theft in a side file.
+// Like slip, it has dice of its own, and leaves the decisions as they were.
+func (s *trial) pester(dice *rand.Rand) {
+	d, sale := &s.decided, dice.IntN(salesOnTrial)
+	if !d.hasTheft() {
+		return
+	}
+	overruled := func(dispute string) {
+		s.wantStep(6, "OVERRULED", dispute)
+		s.wantVerdicts("a repeated dispute")
+	}
+	if dice.IntN(2) == 0 {
+		s.Text("rule", "--dir", s.AuditDir, "--ruling", filepath.Join(s.TempDir(), "side.json"), "--stolen", at(s.sellersKey, s.sold[d.start]))
+	}
+	theft := at(s.sellersKey, s.sold[d.start])
+	switch {
+	case d.postponed && sale < d.start:
+		overruled(s.disputes[sale])
+	case sale < d.start && !d.voided[sale] && !d.genuine[sale]: // a void is given, and taken back
+		s.rule("--void", s.sold[sale])
+		s.edit(func(file *ruling.Draft) {
+			file.Void = slices.DeleteFunc(file.Void, func(v ruling.DraftVoid) bool { return *v.Index == indexOf(s.sold[sale]) })
+		})
+		s.TakeBackFor(s.ruling)
+		overruled(s.disowning[sale])
+	case sale > d.start && !d.voided[sale] && !d.genuine[sale]: // and so is an exception
+		s.rule("--except", at(s.sellersKey, s.sold[sale]))
+		s.edit(func(file *ruling.Draft) {
+			file.Stolen[0].Except = slices.DeleteFunc(file.Stolen[0].Except, func(index uint64) bool { return index == indexOf(s.sold[sale]) })
+		})
+		s.TakeBackFor(s.ruling)
+		overruled(s.confirming[theft+s.sold[sale]])
+	}
+}
+
 // meetSecondIncident has the seller dispute its sales again, once a recovery has dealt with them.
 func (s *trial) meetSecondIncident() {
 	first := s.decided
@@ -343,10 +387,11 @@ func TestARecoveryCertifiesJustWhatPeopleDecided(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s, slips := newTrial(t, seed), rand.New(rand.NewPCG(seed, 1))
+			s, slips, repeats := newTrial(t, seed), rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
 			for range 14 {
 				s.takeStep()
 				s.slip(slips)
+				s.pester(repeats)
 			}
 			s.decideIrregular()
 			s.Recover(0, "--ruling", s.ruling)
@@ -438,12 +483,56 @@ func TestAWithdrawalLetsNoDisputeMoveAStartBack(t *testing.T) {
 	s.edit(func(file *ruling.Draft) { file.Stolen[0].From = new(indexOf(theft)) })
 	s.TakeBackFor(s.ruling)
 	s.Instead(`{"void": [{"index": ` + honest + `}]}`)
-	s.Instead(`{}`)
+	nothing := s.Instead(`{}`)
+	if out, _ := s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling); !strings.Contains(out, "the taking back of the theft") {
+		t.Fatalf("%s has withdrawn nothing:\n%s", nothing, out)
+	}
 	s.TakeBackFor(s.ruling)
 	s.wantStep(6, "OVERRULED", dispute)
 	s.Recover(0, "--ruling", s.ruling)
 	s.wantStanding(honest, true)
 	s.wantStanding(theft, false)
+}
+
+func TestASideFileLetsNoDisputeMoveAStartBack(t *testing.T) {
+	s := newInquest(t)
+	honest, theft := s.sell(s.sellersKey), s.sell(s.sellersKey)
+	dispute := s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, honest), "--not-mine", honest)
+	s.rule(dispute)
+	s.edit(func(file *ruling.Draft) { file.Stolen[0].From, file.Stolen[0].Disowned = new(indexOf(theft)), nil })
+	s.TakeBackFor(s.ruling)
+	s.Text("rule", "--dir", s.AuditDir, "--ruling", filepath.Join(t.TempDir(), "side.json"), "--stolen", at(s.sellersKey, theft))
+	s.wantStep(6, "OVERRULED", dispute)
+	s.wantStanding(honest, true)
+
+	s.edit(func(file *ruling.Draft) { file.Stolen = nil })
+	s.TakeBackFor(s.ruling)
+	s.wantStep(6, "took this theft back", dispute)
+	s.wantStanding(honest, true)
+	s.wantStanding(theft, true)
+}
+
+func TestAKeepOfWhatADecisionVoidedIsTakenBackByName(t *testing.T) {
+	s := newTrial(t, 0)
+	s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.Ruling(`{"irregular": "void"}`))
+	for _, rest := range []string{"", `, "irregular": "void"`} {
+		s.wantRecovery(1, fmt.Sprint("--take-back undone:irregular@", s.irregular), "--ruling", s.Ruling(fmt.Sprintf(`{"keep": [%d]%s}`, s.irregular, rest)))
+	}
+	s.Recover(0, "--ruling", s.Instead(fmt.Sprintf(`{"keep": [%d]}`, s.irregular)))
+	s.wantStanding(fmt.Sprint(s.irregular), true)
+}
+
+func TestAnAuditWithoutARulingLeavesADamagedNote(t *testing.T) {
+	s := newInquest(t)
+	s.rule("--stolen", at(s.sellersKey, s.sell(s.sellersKey)))
+	s.Check(os.WriteFile(filepath.Join(s.AuditDir, workdir.TriedRulingFile), []byte("{damaged"), 0o644))
+	audit := []string{"audit", "--trust", s.Trust, "--dir", s.AuditDir, "--irregular", "keep"}
+	out, _ := s.Text(audit...)
+	s.Expect(out, "give --ruling again")
+	s.wantRecovery(1, "give --ruling again", "--irregular", "keep")
+	out, _ = s.Text(append(audit, "--ruling", s.ruling)...)
+	s.Expect(out, "no longer known")
+	s.Recover(0, "--ruling", s.ruling)
 }
 
 func TestADisputeOfACertifiedTheftVoidsWhatThatExcepted(t *testing.T) {

@@ -226,6 +226,11 @@ func (e *examination) hear(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if e.drafted == nil && e.Purpose != ForQuestion {
+		if err := noteUndone(e.Dir, hearing); err != nil {
+			return err
+		}
+	}
 	r.Replay = hearing.Replay
 	e.docs.Flush()
 	erased := documents.ErasedBy(tree, r.Replay.Erasures, r.Replay.Ledger.Store)

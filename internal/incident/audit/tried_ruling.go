@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -38,12 +38,12 @@ type TriedRuling struct {
 
 // remembered is what a directory's note has besides its rulings.
 type remembered struct {
-	// Irregular are the decisions on all irregular changes that were tried and not taken back.
-	Irregular []findings.Decision `json:"irregular,omitempty"`
-	// TakenBack has the names of the items that were, so that a stale copy does not bring one back.
-	TakenBack []string `json:"taken_back,omitempty"`
-	// Starts has each theft's earliest start, or the one that a command last wrote. A file with a later one has postponed it.
-	Starts []ruling.DraftTheft `json:"starts,omitempty"`
+	// Irregular are the decisions on all irregular changes that were tried and not taken back. It is nil in an earlier release's note.
+	Irregular []findings.Decision `json:"irregular,omitzero"`
+	// Undone has the entries that a replay voided by such a decision, which no file shows.
+	Undone []rules.Stretch `json:"undone,omitempty"`
+	// TakenBack is changed only by a person's own flag, and never by a file or a dispute.
+	TakenBack ruling.TakenBack `json:"retracted,omitempty"`
 }
 
 // verdictDigest covers the part of a draft whose lack no later step would notice. A recovery that
@@ -87,7 +87,9 @@ func (l Loss) WayOn() string {
 
 func irregularName(decision findings.Decision) string { return "irregular:" + string(decision) }
 
-func takingBackName(name string) string { return "no-" + name }
+func undoneItem(index uint64) ruling.Item {
+	return ruling.Item{Name: fmt.Sprint("undone:irregular@", index), Says: fmt.Sprintf("the undoing of entry %d by the decision to void the irregular changes", index)}
+}
 
 // rulings returns the rulings of a note, oldest first.
 func (t TriedRuling) rulings() []TriedRuling {
@@ -124,11 +126,11 @@ func (t TriedRuling) LostBy(d ruling.Draft, epochs []rules.Epoch) (loss Loss) {
 			loss = append(loss, ruling.Item{Name: irregularName(old), Says: fmt.Sprintf("the decision to %s the irregular changes", old)})
 		}
 	}
-	isTakenBack := setOf(t.TakenBack)
-	for _, it := range d.Items() {
-		if isTakenBack[it.Name] {
-			loss = append(loss, ruling.Item{Name: takingBackName(it.Name), Says: "the taking back of " + it.Says})
-		}
+	for _, index := range d.Spares(t.Undone) {
+		loss = append(loss, undoneItem(index))
+	}
+	for _, r := range t.TakenBack.ReversedBy(&d) {
+		loss = append(loss, r.AsDecision())
 	}
 	return loss
 }
@@ -150,10 +152,12 @@ type Given struct {
 	// Irregular is the flag, which takes the opposite decision back. TakeBack has the names of others.
 	Irregular findings.Decision
 	TakeBack  []string
-	// Amended, if set, is what a command has made Draft of, by steps that named each decision which they changed.
+	// Amended, if set, is what a command has made Draft of. Only its flags can have reversed a retraction, since disputes heed those.
 	Amended *ruling.Draft
 	// Certified are the epochs so far.
 	Certified []rules.Epoch
+	// Log, which may be nil, is told if a damaged note is replaced.
+	Log *progress.Log
 }
 
 // named returns the names of what is taken back from a note.
@@ -169,11 +173,11 @@ func (g Given) named(last TriedRuling) map[string]bool {
 	}
 	if g.Amended != nil {
 		had := map[string]bool{}
-		for _, it := range g.Amended.Items() {
-			had[it.Name] = true
+		for _, r := range last.TakenBack.ReversedBy(g.Amended) {
+			had[r.Name] = true
 		}
-		for _, it := range g.Draft.Items() {
-			named[takingBackName(it.Name)] = !had[it.Name]
+		for _, r := range last.TakenBack.ReversedBy(&g.Draft) {
+			named[r.AsDecision().Name] = !had[r.Name]
 		}
 	}
 	return named
@@ -181,9 +185,15 @@ func (g Given) named(last TriedRuling) map[string]bool {
 
 // after returns the note that follows last.
 func (g Given) after(last TriedRuling) TriedRuling {
-	g.Draft.Irregular = cmp.Or(g.Irregular, g.Draft.Irregular)
-	named, takenBack := g.named(last), setOf(last.TakenBack)
-	maps.DeleteFunc(takenBack, func(name string, _ bool) bool { return named[takingBackName(name)] })
+	named := g.named(last)
+	lifted := slices.DeleteFunc(last.TakenBack.ReversedBy(&g.Draft), func(r ruling.Retraction) bool { return !named[r.AsDecision().Name] })
+	m := remembered{Irregular: []findings.Decision{}, TakenBack: last.TakenBack.Lifting(lifted, g.Draft)}
+	m.TakenBack.MarkPostponed(&g.Draft)
+	if g.Amended == nil { // a command's steps mark their own
+		for _, old := range last.rulings() {
+			g.Draft.MarkPostponed(old.Draft)
+		}
+	}
 	var open []TriedRuling
 	for _, old := range last.rulings() {
 		lost := old.lostBy(g.Draft, g.Certified)
@@ -194,14 +204,23 @@ func (g Given) after(last TriedRuling) TriedRuling {
 			open = append(open, old)
 			continue
 		}
-		for _, it := range lost {
-			takenBack[it.Name] = true
+		if len(lost) > 0 {
+			m.TakenBack = m.TakenBack.With(old.Draft.Beyond(g.Certified), g.Draft)
 		}
 	}
-	m := remembered{TakenBack: slices.Sorted(maps.Keys(takenBack)), Starts: g.markPostponed(last)}
 	for _, decision := range []findings.Decision{findings.Keep, findings.Void} {
 		if decision == g.Draft.Irregular || slices.Contains(last.Irregular, decision) && !named[irregularName(decision)] {
 			m.Irregular = append(m.Irregular, decision)
+		}
+	}
+	if slices.Contains(m.Irregular, findings.Void) {
+		m.Undone = slices.Clone(last.Undone)
+		for _, index := range g.Draft.Spares(last.Undone) {
+			for i, s := range m.Undone {
+				if named[undoneItem(index).Name] && s.Contains(index) {
+					m.Undone[i].Except = slices.Sorted(slices.Values(append(slices.Clone(s.Except), index)))
+				}
+			}
 		}
 	}
 	// A file that has only, say, the entries to give up may have been written beside the ruling, and so does not become the last.
@@ -217,38 +236,65 @@ func (g Given) after(last TriedRuling) TriedRuling {
 	return next
 }
 
-// markPostponed marks each theft that a person has postponed in a file, and returns the starts to compare the next file with.
-func (g *Given) markPostponed(last TriedRuling) []ruling.DraftTheft {
-	known := ruling.Draft{Stolen: slices.Clone(last.Starts)}
-	learn := func(d ruling.Draft, replaces func(ruling.DraftTheft) bool) {
-		for _, theft := range d.Stolen {
-			start := ruling.DraftTheft{Key: theft.Key, From: theft.From, Since: theft.Since, Postponed: theft.Postponed}
-			if old := known.TheftOf(theft.Key); old == nil {
-				known.Stolen = append(known.Stolen, start)
-			} else if replaces(theft) {
-				*old = start
-			}
+// checkTakeBack refuses to take back what the ruling still decides, since only a person knows which of the two is meant.
+func (g Given) checkTakeBack() error {
+	for _, name := range g.TakeBack {
+		if g.Draft.Has(name) || g.Draft.Irregular != "" && name == irregularName(g.Draft.Irregular) {
+			return fmt.Errorf("--take-back names %s, and the ruling still has that decision: take it out of the file, and give that with --ruling, or else leave the name out", name)
 		}
 	}
-	learn(last.Draft, func(ruling.DraftTheft) bool { return false }) // an earlier release noted no starts
-	if g.Amended == nil {
-		g.Draft.MarkPostponed(known)
-	}
-	learn(g.Draft, func(theft ruling.DraftTheft) bool { return g.Amended != nil || !theft.Postponed })
-	return known.Stolen
+	return nil
 }
 
 // Note records in dir what was given, and returns the note. If the given draft rules on any change, it
-// is the note's, with each theft marked that a person has postponed. orProgress is as for ReadTriedRuling.
+// is the note's, with each theft marked that a person has postponed. A damaged note is
+// replaced, so without a ruling the caller must first see that it can be read. orProgress is as for ReadTriedRuling.
 func (g Given) Note(dir string, orProgress bool) (_ TriedRuling, err error) {
 	if g.File != "" {
 		if g.File, err = filepath.Abs(g.File); err != nil {
 			return TriedRuling{}, err
 		}
 	}
-	last, _ := ReadTriedRuling(dir, orProgress) // a damaged note is replaced, which is what its error asks for
+	g.Draft.Irregular = cmp.Or(g.Irregular, g.Draft.Irregular)
+	if err := g.checkTakeBack(); err != nil {
+		return TriedRuling{}, err
+	}
+	last, err := ReadTriedRuling(dir, orProgress)
+	if err != nil && g.Log != nil {
+		g.Log.Printf("WARNING: %v. It is replaced, so check that this ruling has every decision: what was tried or taken back here is no longer known", err)
+	}
 	next := g.after(last)
 	return next, next.write(dir)
+}
+
+// noteUndone records what a hearing has voided, if that was by a decision which dir's note guards.
+func noteUndone(dir string, h *ruling.Hearing) error {
+	if cmp.Or(h.Irregular, h.Draft.Irregular) != findings.Void {
+		return nil
+	}
+	tried, _ := ReadTriedRuling(dir, false) // whoever needs a damaged note reports it
+	if !slices.Contains(tried.Irregular, findings.Void) {
+		return nil
+	}
+	var undone []rules.Stretch
+	decided := h.Draft.Decisions()
+	for _, void := range h.Findings.Ruling.Void {
+		if decided[void.Index] != findings.Void {
+			undone = append(undone, rules.Stretch{First: void.Index, End: void.Index + 1})
+		}
+	}
+	if s := h.Findings.Ruling.VoidIrregular; s != nil {
+		undone = append(undone, *s)
+	}
+	isNoted := map[string]bool{}
+	for _, s := range tried.Undone {
+		isNoted[fmt.Sprint(s)] = true
+	}
+	if undone = slices.DeleteFunc(undone, func(s rules.Stretch) bool { return isNoted[fmt.Sprint(s)] }); len(undone) == 0 {
+		return nil
+	}
+	tried.Undone = append(tried.Undone, undone...)
+	return tried.write(dir)
 }
 
 // ForgetTriedRulings leaves dir with no decision, for the next incident.
@@ -264,7 +310,7 @@ func (a *Auditor) noteTriedRuling() error {
 	if err := a.beginNote(); err != nil {
 		return err
 	}
-	given := Given{Draft: a.Draft, File: a.RulingFile, Epoch: a.Chain.Current().Number, Certified: a.Chain.Effects()}
+	given := Given{Draft: a.Draft, File: a.RulingFile, Epoch: a.Chain.Current().Number, Certified: a.Chain.Effects(), Log: a.Log}
 	switch a.Purpose {
 	case ForQuestion: // whoever asks a question notes only what it writes
 		return nil
@@ -273,11 +319,17 @@ func (a *Auditor) noteTriedRuling() error {
 	default: // a recovery notes its own
 		given.Draft.Irregular = ""
 	}
-	if !a.Draft.RulesOnChanges() && cmp.Or(given.Irregular, given.Draft.Irregular) == "" && len(given.TakeBack) == 0 {
-		return nil
+	isOperators := a.Purpose == ForOperator && a.RulingFile != ""
+	if !isOperators && !a.Draft.RulesOnChanges() {
+		if cmp.Or(given.Irregular, given.Draft.Irregular) == "" && len(given.TakeBack) == 0 {
+			return nil
+		}
+		if _, err := ReadTriedRuling(a.Dir, false); err != nil {
+			return fmt.Errorf("%w. It says which ruling was last tried here, so %s", err, GiveRulingAgain)
+		}
 	}
 	noted, err := given.Note(a.Dir, false)
-	if err != nil || a.Purpose != ForOperator || a.RulingFile == "" {
+	if err != nil || !isOperators {
 		return err
 	}
 	if err := a.Draft.CheckIsNew(given.Certified); err != nil {
@@ -287,6 +339,9 @@ func (a *Auditor) noteTriedRuling() error {
 	noted.WarnOfLoss(given, a.Log.Printf)
 	return nil
 }
+
+// GiveRulingAgain is the way on where it is not known what was decided.
+const GiveRulingAgain = "give --ruling again, or for none a file that has only {}"
 
 // WarnOfLoss tells if a recovery under what was given would be refused for what it loses.
 func (t TriedRuling) WarnOfLoss(g Given, printf func(string, ...any)) {
@@ -301,8 +356,8 @@ func (a *Auditor) beginNote() error {
 	if _, err := os.Lstat(filepath.Join(a.Dir, workdir.TriedRulingFile)); err == nil {
 		return nil
 	}
-	if progress, err := saved.Peek(a.Dir); err == nil && !progress.Draft.IsZero() && progress.Tree.Size > a.Chain.Current().Record.Head.Size {
-		return TriedRuling{Digest: progress.Draft, Time: progress.Read}.write(a.Dir)
+	if left, err := saved.Peek(a.Dir); err == nil && !left.Draft.IsZero() && left.Tree.Size > a.Chain.Current().Record.Head.Size {
+		return TriedRuling{Digest: left.Draft, Time: left.Read}.write(a.Dir)
 	}
 	if a.Draft.Digest().IsZero() {
 		return nil
@@ -318,10 +373,13 @@ func ReadTriedRuling(dir string, orProgress bool) (TriedRuling, error) {
 		return TriedRuling{}, err
 	}
 	if tried != nil {
+		if tried.Irregular == nil && tried.Draft.Irregular != "" {
+			tried.Irregular = []findings.Decision{tried.Draft.Irregular}
+		}
 		return *tried, nil
 	}
-	if progress, err := saved.Peek(dir); err == nil && orProgress {
-		return TriedRuling{Digest: progress.Draft, Time: progress.Read}, nil
+	if left, err := saved.Peek(dir); err == nil && orProgress {
+		return TriedRuling{Digest: left.Draft, Time: left.Read}, nil
 	}
 	return TriedRuling{}, nil
 }

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,13 +25,22 @@ var stolenKey = sig.KeyFromSeed([32]byte{1}).Public()
 
 func theft(rest string) string { return fmt.Sprintf(`"stolen": [{"key": "%s", %s}]`, stolenKey, rest) }
 
+func parse(t *testing.T, text string) ruling.Draft {
+	t.Helper()
+	draft, err := ruling.ParseDraft([]byte("{" + text + "}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return draft
+}
+
 // give notes a ruling, always under one name, and returns the names of what it loses.
 func give(t *testing.T, dir, text string, g Given) []string {
 	t.Helper()
-	draft, err := ruling.ParseDraft([]byte("{" + text + "}"))
+	draft := parse(t, text)
 	g.Draft, g.File = draft, "ruling.json"
-	noted, unwritten := g.Note(dir, false)
-	if err := errors.Join(err, unwritten); err != nil {
+	noted, err := g.Note(dir, false)
+	if err != nil {
 		t.Fatal(err)
 	}
 	return noted.LostBy(draft, g.Certified).Names()
@@ -74,6 +82,12 @@ func TestADecisionIsGoneOrWeakerOnlyIfItIsTakenBackByName(t *testing.T) {
 		if again := give(t, dir, c.next, Given{TakeBack: []string{"void:8"}}); !slices.Equal(again, lost) {
 			t.Errorf("{%s} and then {%s} loses %q, and the second time %q", c.old, c.next, lost, again)
 		}
+		for _, name := range slices.DeleteFunc(slices.Clone(lost), func(name string) bool { return strings.HasPrefix(name, "these-") }) {
+			still := Given{Draft: parse(t, c.old), TakeBack: []string{name}}
+			if _, err := still.Note(dir, false); err == nil {
+				t.Errorf("%s is taken back from {%s}, which has it", name, c.old)
+			}
+		}
 		if left := give(t, dir, c.next, Given{TakeBack: lost}); len(left) > 0 {
 			t.Errorf("{%s} and then {%s} still loses %q without %q", c.old, c.next, left, lost)
 		}
@@ -84,6 +98,46 @@ func TestADecisionIsGoneOrWeakerOnlyIfItIsTakenBackByName(t *testing.T) {
 		if left := give(t, dir, c.old, Given{TakeBack: stale}); len(left) > 0 {
 			t.Errorf("{%s} cannot come back after {%s}: it loses %q", c.old, c.next, left)
 		}
+	}
+}
+
+func TestWhatWasTakenBackDoesNotComeBackUnderAnOlderName(t *testing.T) {
+	for older, wider := range map[string]string{
+		theft(`"from": 7`):                         theft(`"from": 5`),
+		`"void_irregular": {"first": 7, "end": 9}`: `"void_irregular": {"first": 5, "end": 9}`,
+	} {
+		dir := t.TempDir()
+		give(t, dir, older, Given{})
+		give(t, dir, wider, Given{})
+		give(t, dir, "", Given{TakeBack: give(t, dir, "", Given{})})
+		lost := give(t, dir, older, Given{})
+		if left := give(t, dir, older, Given{TakeBack: lost}); len(lost) != 1 || len(left) > 0 {
+			t.Errorf("{%s} comes back with the loss of %q, and without those loses %q", older, lost, left)
+		}
+	}
+}
+
+func TestARulingThatNamesAKeyTwiceLosesNothingOfItself(t *testing.T) {
+	dir := t.TempDir()
+	twice := fmt.Sprintf(`"stolen": [{"key": "%s", "from": 7}, {"key": "%[1]s", "from": 5}]`, stolenKey)
+	for _, text := range []string{twice, twice, theft(`"from": 5`)} {
+		if lost := give(t, dir, text, Given{}); len(lost) > 0 {
+			t.Errorf("{%s} loses %q", text, lost)
+		}
+	}
+}
+
+func TestAnEarlierReleasesDecisionOnIrregularChangesIsGuardedUntilItIsTakenBack(t *testing.T) {
+	dir, old := t.TempDir(), parse(t, theft(`"from": 5`)+`, "irregular": "void"`)
+	if err := (TriedRuling{Digest: verdictDigest(old), Draft: old}).write(dir); err != nil {
+		t.Fatal(err)
+	}
+	keeping := theft(`"from": 5`) + `, "irregular": "keep"`
+	if lost := give(t, dir, keeping, Given{}); !slices.Equal(lost, []string{"irregular:void"}) {
+		t.Errorf("it loses %q", lost)
+	}
+	if left := give(t, dir, keeping, Given{TakeBack: []string{"irregular:void"}}); len(left) > 0 {
+		t.Errorf("it still loses %q", left)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 )
 
 // A Step is what the trustees add to a ruling at one time, beside disputes.
@@ -17,6 +18,8 @@ type Step struct {
 	// Except has, for each item, the entries at which its key's signature is genuine.
 	Except []rules.Theft
 	Void   []rules.Void
+	// TakenBack is what they took back earlier, which no dispute brings back.
+	TakenBack ruling.TakenBack
 }
 
 // Amend adds the trustees' step and the accepted statements to a draft, and returns the voids of both.
@@ -27,7 +30,9 @@ func (all Statements) Amend(draft *ruling.Draft, step Step, c explain.Case) ([]r
 	for _, st := range all.accepted() {
 		disowned = append(disowned, st.disowned...)
 		for _, theft := range st.Ruling.Stolen {
-			draft.DateBack(theft.Key, theft.From, c.Ruling)
+			if !step.TakenBack.BarsTheft(theft.Key, theft.From) {
+				draft.DateBack(theft.Key, theft.From, c.Ruling)
+			}
 		}
 	}
 	for _, theft := range step.Stolen {
@@ -46,13 +51,17 @@ func (all Statements) Amend(draft *ruling.Draft, step Step, c explain.Case) ([]r
 		}
 	}
 	draft.KeepCertified(c.Chain().Effects(), c.Ruling)
+	disowned = slices.DeleteFunc(disowned, func(change ruling.Disowned) bool { return step.TakenBack.BarsVoid(change.Index) })
+	confirm := func(key sig.PublicKey, indexes []uint64) {
+		draft.Confirm(key, slices.DeleteFunc(slices.Clone(indexes), step.TakenBack.BarsException))
+	}
 	voids := slices.Concat(step.Void, draft.Disown(disowned))
 	for _, st := range all.accepted() {
 		for _, theft := range st.Ruling.Stolen {
-			draft.Confirm(theft.Key, theft.Except)
+			confirm(theft.Key, theft.Except)
 		}
 		for key, indexes := range st.genuine {
-			draft.Confirm(key, indexes)
+			confirm(key, indexes)
 		}
 	}
 	return voids, nil
@@ -95,9 +104,12 @@ func (all Statements) CautionIfOverruled(draft *ruling.Draft, step Step) (overru
 		var found, decided []string
 		for _, theft := range st.dispute.Stolen {
 			ruled := draft.TheftOf(theft.Key)
+			isBarred := step.TakenBack.BarsTheft(theft.Key, theft.From)
 			isGiven := slices.ContainsFunc(step.Stolen, func(t rules.Theft) bool { return t.Key == theft.Key })
 			switch {
-			case ruled == nil || !ruled.Postponed || ruled.From != nil && *ruled.From <= theft.From:
+			case ruled == nil && isBarred:
+				found = append(found, fmt.Sprintf("the trustees took this theft back: give --stolen %s@%d if this file is right, or else leave the file out", theft.Key, theft.From))
+			case ruled == nil || !ruled.Postponed && !isBarred || ruled.From != nil && *ruled.From <= theft.From:
 			case isGiven:
 				decided = append(decided, fmt.Sprintf("--stolen overrules it: it calls %s stolen from entry %d", explain.ShortKey(theft.Key), theft.From))
 			default:
@@ -109,11 +121,15 @@ func (all Statements) CautionIfOverruled(draft *ruling.Draft, step Step) (overru
 				decided = append(decided, fmt.Sprintf("--except overrules it: it disowns entry %d", change.Index))
 			} else if decisions[change.Index] == findings.Keep {
 				found = append(found, fmt.Sprintf("the ruling keeps entry %d: give --void %[1]d if this file is right, or else --except for it", change.Index))
+			} else if decisions[change.Index] == "" && step.TakenBack.BarsVoid(change.Index) {
+				found = append(found, fmt.Sprintf("the trustees took back the undoing of entry %d: give --void %[1]d if this file is right, or else leave the file out", change.Index))
 			}
 		}
 		for _, index := range st.Confirmed {
 			if decisions[index] == findings.Void && !opposed[index] {
 				found = append(found, fmt.Sprintf("the ruling undoes entry %d: give --except for it if this file is right, or else --void %[1]d", index))
+			} else if decisions[index] == "" && step.TakenBack.BarsException(index) {
+				found = append(found, fmt.Sprintf("the trustees took back the exception of entry %d: give --except for it if this file is right, or else leave the file out", index))
 			}
 		}
 		for i := range found {

@@ -84,26 +84,24 @@ func (d directory) writeIntent(next intent) error {
 func (q *request) updateIntent(o *Options) error {
 	last, err := q.view.dir.readIntent()
 	if err != nil && q.ruling == nil {
-		return fmt.Errorf("%w. It has this recovery's ruling, so %s", err, giveRulingAgain)
+		return fmt.Errorf("%w. It has this recovery's ruling, so %s", err, audit.GiveRulingAgain)
 	}
 	q.intent = intent{q.rulingOver(last.Ruling), q.irregular != "" || last.ByFlag && q.fileDecides() == "", last.Draft}
 	if err := q.view.dir.writeIntent(q.intent); err != nil {
 		return err
 	}
 	dir, orProgress := string(q.view.dir), !q.view.dir.has(FenceFile)
-	given := audit.Given{Draft: q.intent.Ruling, File: o.RulingFile, Irregular: q.irregular, TakeBack: o.TakeBack, Certified: q.view.chain.Effects()}
+	given := audit.Given{Draft: q.intent.Ruling, File: o.RulingFile, Irregular: q.irregular, TakeBack: o.TakeBack, Certified: q.view.chain.Effects(), Log: o.Log}
 	given.Draft.Irregular = q.fileDecides()
 	if q.tried, err = audit.ReadTriedRuling(dir, orProgress); q.ruling != nil || err == nil && (q.irregular != "" || len(o.TakeBack) > 0) {
 		q.tried, err = given.Note(dir, orProgress)
 		return err
 	}
 	if err != nil {
-		return fmt.Errorf("%w. It says which ruling was last tried here, so %s", err, giveRulingAgain)
+		return fmt.Errorf("%w. It says which ruling was last tried here, so %s", err, audit.GiveRulingAgain)
 	}
 	return nil
 }
-
-const giveRulingAgain = "give --ruling again, or for none a file that has only {}"
 
 // checkIntended must pass the ruling of any record that is to be drafted, or to get its first signature. It does
 // not put back a ruling that was left out, since only the operator knows whether that was a slip or a withdrawal.
@@ -121,7 +119,7 @@ func (q *request) checkIntended(drafted ruling.Draft) error {
 	case isEmpty && what != otherDecision && !intended.RulesOnChanges(): // for want of its other items, a run stops by itself
 		return nil
 	}
-	return fmt.Errorf("this recovery was last given another ruling than its record would now have, as %s shows: %s", q.view.dir.path(intentFile), giveRulingAgain)
+	return fmt.Errorf("this recovery was last given another ruling than its record would now have, as %s shows: %s", q.view.dir.path(intentFile), audit.GiveRulingAgain)
 }
 
 // checkTried refuses to go on without a decision that was tried here, and not taken back. A record without

@@ -4,15 +4,20 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 )
 
 // Drafts are compared with one another, and with earlier recoveries' rulings, by what they say of changes.
 
 // An Item is one such decision. Its name is the same in every file and run, so that a person can take it back by that.
-type Item struct{ Name, Says string }
+type Item struct {
+	Name string `json:"name"`
+	Says string `json:"says"`
+}
 
 func entryItem(name, says string, index uint64) Item {
 	return Item{fmt.Sprint(name, index), fmt.Sprintf(says, index)}
@@ -35,6 +40,43 @@ func (t *DraftTheft) item() Item {
 	}
 	since := t.Since.UTC().Format(time.RFC3339)
 	return Item{t.nameOf("stolen") + since, fmt.Sprintf("the theft of %s since %s", t.Key, since)}
+}
+
+func (t *DraftTheft) exceptionItem(index uint64) Item {
+	return entryItem(t.nameOf("except"), fmt.Sprintf("the exception of entry %%d for %.8s", t.Key.String()), index)
+}
+
+// Has reports whether the draft makes the decision of some name, as Loses gives it.
+func (d *Draft) Has(name string) bool {
+	var index uint64 // of an entry that the name may say is undone
+	_, _ = fmt.Sscan(name[strings.LastIndex(name, "@")+1:], &index)
+	all := d.Items()
+	for _, theft := range d.Stolen {
+		for _, excepted := range slices.Concat(theft.Genuine, theft.Except) {
+			all = append(all, theft.exceptionItem(excepted))
+		}
+		if theft.From != nil && len(theft.takenOf([]uint64{index})) > 0 {
+			all = append(all, theft.undoneItem(index))
+		}
+	}
+	if s := d.VoidIrregular; s.Contains(index) {
+		all = append(all, undoneByStretchItem(index))
+	} else if s != nil && slices.Contains(s.Except, index) {
+		all = append(all, exceptionFromStretchItem(index))
+	}
+	return slices.ContainsFunc(all, func(it Item) bool { return it.Name == name })
+}
+
+func (t *DraftTheft) undoneItem(index uint64) Item {
+	return entryItem(t.nameOf("undone"), fmt.Sprintf("the undoing of entry %%d by the theft of %.8s", t.Key.String()), index)
+}
+
+func undoneByStretchItem(index uint64) Item {
+	return entryItem("undone:stretch@", "the undoing of entry %d by the stretch", index)
+}
+
+func exceptionFromStretchItem(index uint64) Item {
+	return entryItem("except:stretch@", "the exception of entry %d from the stretch", index)
 }
 
 // Items returns the draft's decisions, without its exceptions.
@@ -73,21 +115,30 @@ func (d *Draft) Loses(old Draft) (lost []Item) {
 	return append(lost, d.losesOfStretch(old.VoidIrregular)...)
 }
 
-func (d *Draft) losesOfTheft(was DraftTheft) (lost []Item) {
-	theft := d.TheftOf(was.Key)
-	if theft == nil {
+// losesOfTheft goes by the item that loses least, since a file may name a key twice.
+func (d *Draft) losesOfTheft(was DraftTheft) []Item {
+	var each [][]Item
+	for _, theft := range d.Stolen {
+		if theft.Key == was.Key {
+			each = append(each, theft.loses(was))
+		}
+	}
+	if len(each) == 0 {
 		return []Item{was.item()}
 	}
+	return slices.MinFunc(each, func(a, b []Item) int { return len(a) - len(b) })
+}
+
+func (t *DraftTheft) loses(was DraftTheft) (lost []Item) {
 	// An earlier start is no weaker, unless the trustees chose the later one.
-	if order, isKnown := theft.compareStart(&was); !isKnown || order > 0 || order < 0 && was.Postponed {
+	if order, isKnown := t.compareStart(&was); !isKnown || order > 0 || order < 0 && was.Postponed {
 		lost = append(lost, was.item())
 	}
-	short := fmt.Sprintf("%.8s", was.Key.String())
-	for _, index := range was.takenOf(theft.Except) {
-		lost = append(lost, entryItem(was.nameOf("undone"), "the undoing of entry %d by the theft of "+short, index))
+	for _, index := range was.takenOf(t.Except) {
+		lost = append(lost, was.undoneItem(index))
 	}
-	for _, index := range theft.takenOf(slices.Concat(was.Genuine, was.Except)) {
-		lost = append(lost, entryItem(was.nameOf("except"), "the exception of entry %d for "+short, index))
+	for _, index := range t.takenOf(slices.Concat(was.Genuine, was.Except)) {
+		lost = append(lost, was.exceptionItem(index))
 	}
 	return lost
 }
@@ -108,6 +159,32 @@ func (t *DraftTheft) compareStart(other *DraftTheft) (order int, isKnown bool) {
 	return 0, false
 }
 
+func (t *DraftTheft) mayBeginBefore(other *DraftTheft) bool {
+	order, isKnown := t.compareStart(other)
+	return !isKnown || order < 0
+}
+
+// earliestTheftOf is TheftOf for a file that may name a key twice.
+func (d *Draft) earliestTheftOf(key sig.PublicKey) (earliest *DraftTheft) {
+	for i := range d.Stolen {
+		if theft := &d.Stolen[i]; theft.Key == key && (earliest == nil || theft.mayBeginBefore(earliest)) {
+			earliest = theft
+		}
+	}
+	return earliest
+}
+
+// Spares returns each entry that the draft keeps, and that some stretches have undone.
+func (d *Draft) Spares(undone []rules.Stretch) []uint64 {
+	kept := slices.Clone(d.Keep)
+	if d.VoidIrregular != nil {
+		kept = append(kept, d.VoidIrregular.Except...)
+	}
+	return slices.DeleteFunc(kept, func(index uint64) bool {
+		return !slices.ContainsFunc(undone, func(s rules.Stretch) bool { return s.Contains(index) })
+	})
+}
+
 func (d *Draft) losesOfStretch(was *rules.Stretch) (lost []Item) {
 	s := d.VoidIrregular
 	switch {
@@ -120,26 +197,24 @@ func (d *Draft) losesOfStretch(was *rules.Stretch) (lost []Item) {
 	}
 	for _, index := range s.Except {
 		if was.Contains(index) {
-			lost = append(lost, entryItem("undone:stretch@", "the undoing of entry %d by the stretch", index))
+			lost = append(lost, undoneByStretchItem(index))
 		}
 	}
 	for _, index := range was.Except {
 		if s.Contains(index) {
-			lost = append(lost, entryItem("except:stretch@", "the exception of entry %d from the stretch", index))
+			lost = append(lost, exceptionFromStretchItem(index))
 		}
 	}
 	return lost
 }
 
-// MarkPostponed marks each theft that an older version of the draft has marked, or began earlier. Where only
+// MarkPostponed marks each theft that an older version of the draft began earlier, or has marked at the same start. Where only
 // one of the two gives a time, it cannot tell, and marks the theft: a dispute then asks before it moves the start.
 func (d *Draft) MarkPostponed(old Draft) {
 	d.Stolen = slices.Clone(d.Stolen) // the caller's copy stays as its file has it
-	for i := range d.Stolen {
-		theft := &d.Stolen[i]
-		if was := old.TheftOf(theft.Key); was != nil {
-			order, isKnown := theft.compareStart(was)
-			theft.Postponed = theft.Postponed || was.Postponed || !isKnown || order > 0
+	for _, item := range old.Stolen {
+		if was, theft := old.earliestTheftOf(item.Key), d.earliestTheftOf(item.Key); theft != nil {
+			theft.Postponed = theft.Postponed || was.mayBeginBefore(theft) || was.Postponed && !theft.mayBeginBefore(was)
 		}
 	}
 }
