@@ -24,6 +24,18 @@ It (93cea305) took a file at the same path for an edit if it kept any decision, 
 
 The price is one more flag for each correction by hand, a mistyped key included. An edit that loses a decision ends `recover --wait`.
 
+## The second fix compared names
+
+It kept the names of what was taken back, and beside them each theft's start. Whatever a run of `rule` added or lost counted as named by a step, also if a dispute did it. A tester found ten faults, of which the fix caused four and left holes for four. Three took only plain use: a repeated `rule --accept` brought back a void, an exception or an earlier start.
+
+The missing fact was what a taking back forbids. `ruling.TakenBack` is now a ledger of that: a key is not stolen, or not before some entry; an entry is not voided, kept or excepted; a stretch reaches no further than this. `ReversedBy` asks what a draft does to that key or entry, whatever its items are called. Disputes are filtered by the ledger before they amend a draft, so only a flag can lift a retraction. A postponed start is a retraction too, which replaced the noted starts.
+
+What `"irregular": "void"` undoes is in no file, so the replay notes it, and a keep of such an entry is a loss. To count every new keep would have cost a flag for each doubtful change, which `"void"` leaves on purpose.
+
+Two wrong guesses. To mark a theft as postponed whenever any tried ruling began it earlier made a second run of `rule` write another file than the first; a start that its own file already had is now left alone. And a theft that is taken back must take its `"disowned"` entries along, or the repeated dispute voids them by name.
+
+Not guarded: `"genuine"` and `"disowned"` may be deleted from a theft that otherwise stays, and a `--take-back` of only some of one ruling's lost decisions is not remembered.
+
 ## Options that lost
 
 Only one of these was built. Each failed on a scene of the tests.
@@ -41,4 +53,4 @@ Only one of these was built. Each failed on a scene of the tests.
 
 ## The test
 
-`TestARecoveryCertifiesJustWhatPeopleDecided` runs the real commands: 4 seeds of 14 steps, among `rule`, `explain --rule`, disputes, edits, side files, replayed copies, kills and redrafts. A model of a few lines says which exit status each step must have, and which sales must stand after it and after the recovery. Between steps come slips (stale copies, moved files, files written over, empty files, withdrawals), and at the end a second incident. All four seeds fail on 0.18.0, and on the first fix. Thinned dates have a test of their own, since a witness takes an hour to thin.
+`TestARecoveryCertifiesJustWhatPeopleDecided` runs the real commands: 4 seeds of 14 steps, among `rule`, `explain --rule`, disputes, edits, side files, replayed copies, kills and redrafts. A model of a few lines says which exit status each step must have, and which sales must stand after it and after the recovery. Between steps come slips (stale copies, moved files, files written over, empty files, withdrawals), repeated disputes against what was taken back, side files, and at the end a second incident. All four seeds fail on 0.18.0, and on the first fix. Thinned dates have a test of their own, since a witness takes an hour to thin.

@@ -106,16 +106,16 @@ func (f *explainFlags) given(cmd *cobra.Command, c explain.Case, draft ruling.Dr
 	return audit.Given{Draft: draft, File: f.ruling, Epoch: c.Chain().Current().Number, Certified: c.Chain().Effects(), Log: progress.New(cmd.ErrOrStderr())}
 }
 
-// noteAmended records a draft that is about to replace the one in the file.
-func (f *explainFlags) noteAmended(cmd *cobra.Command, c explain.Case, draft ruling.Draft) error {
-	given := f.given(cmd, c, draft)
+// noteAmended records a draft that is about to replace the one in the file, and marks the starts in it that the trustees have chosen.
+func (f *explainFlags) noteAmended(cmd *cobra.Command, c explain.Case, draft *ruling.Draft) error {
+	given := f.given(cmd, c, *draft)
 	given.Amended = &f.inFile
 	noted, err := given.Note(f.dir, false)
 	if err != nil {
 		return err
 	}
 	noted.WarnOfLoss(given, given.Log.Printf)
-	f.inFile = draft.Clone()
+	*draft, f.inFile = noted.Draft, noted.Draft.Clone()
 	return nil
 }
 
@@ -165,14 +165,14 @@ func (f *explainFlags) tryRuling(cmd *cobra.Command, c explain.Case, draft *ruli
 	if err := explain.CheckVoids(voids, c, after); err != nil {
 		return nil, err
 	}
+	if draft.RulesOnChanges() {
+		if err := f.noteAmended(cmd, c, draft); err != nil {
+			return nil, err
+		}
+	}
 	file, err := json.MarshalIndent(draft, "", "  ")
 	if err != nil {
 		return nil, err
-	}
-	if draft.RulesOnChanges() {
-		if err := f.noteAmended(cmd, c, *draft); err != nil {
-			return nil, err
-		}
 	}
 	return &triedRuling{f.ruling, after.Impact(), found.StolenApprovals, found.Refusal, after, spared}, outfile.Write(f.ruling, append(file, '\n'), 0o644)
 }

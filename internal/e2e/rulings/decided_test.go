@@ -302,8 +302,13 @@ func (s *trial) pester(dice *rand.Rand) {
 	if !d.hasTheft() {
 		return
 	}
+	rule := func(status int, args ...string) {
+		if out, got := s.Text(append([]string{"rule", "--dir", s.AuditDir, "--ruling", s.ruling}, args...)...); got != status {
+			s.Fatalf("under %+v, rule %v exits %d, want %d:\n%s", *d, args, got, status, out)
+		}
+	}
 	overruled := func(dispute string) {
-		s.wantStep(6, "OVERRULED", dispute)
+		rule(6, dispute)
 		s.wantVerdicts("a repeated dispute")
 	}
 	if dice.IntN(2) == 0 {
@@ -314,14 +319,14 @@ func (s *trial) pester(dice *rand.Rand) {
 	case d.postponed && sale < d.start:
 		overruled(s.disputes[sale])
 	case sale < d.start && !d.voided[sale] && !d.genuine[sale]: // a void is given, and taken back
-		s.rule("--void", s.sold[sale])
+		rule(0, "--void", s.sold[sale])
 		s.edit(func(file *ruling.Draft) {
 			file.Void = slices.DeleteFunc(file.Void, func(v ruling.DraftVoid) bool { return *v.Index == indexOf(s.sold[sale]) })
 		})
 		s.TakeBackFor(s.ruling)
 		overruled(s.disowning[sale])
 	case sale > d.start && !d.voided[sale] && !d.genuine[sale]: // and so is an exception
-		s.rule("--except", at(s.sellersKey, s.sold[sale]))
+		rule(0, "--except", at(s.sellersKey, s.sold[sale]))
 		s.edit(func(file *ruling.Draft) {
 			file.Stolen[0].Except = slices.DeleteFunc(file.Stolen[0].Except, func(index uint64) bool { return index == indexOf(s.sold[sale]) })
 		})

@@ -188,11 +188,8 @@ func (g Given) after(last TriedRuling) TriedRuling {
 	named := g.named(last)
 	lifted := slices.DeleteFunc(last.TakenBack.ReversedBy(&g.Draft), func(r ruling.Retraction) bool { return !named[r.AsDecision().Name] })
 	m := remembered{Irregular: []findings.Decision{}, TakenBack: last.TakenBack.Lifting(lifted, g.Draft)}
-	m.TakenBack.MarkPostponed(&g.Draft)
 	if g.Amended == nil { // a command's steps mark their own
-		for _, old := range last.rulings() {
-			g.Draft.MarkPostponed(old.Draft)
-		}
+		g.markPostponedByHand(last.rulings())
 	}
 	var open []TriedRuling
 	for _, old := range last.rulings() {
@@ -208,6 +205,7 @@ func (g Given) after(last TriedRuling) TriedRuling {
 			m.TakenBack = m.TakenBack.With(old.Draft.Beyond(g.Certified), g.Draft)
 		}
 	}
+	m.TakenBack.MarkPostponed(&g.Draft)
 	for _, decision := range []findings.Decision{findings.Keep, findings.Void} {
 		if decision == g.Draft.Irregular || slices.Contains(last.Irregular, decision) && !named[irregularName(decision)] {
 			m.Irregular = append(m.Irregular, decision)
@@ -234,6 +232,19 @@ func (g Given) after(last TriedRuling) TriedRuling {
 	}
 	next.remembered = m
 	return next
+}
+
+// markPostponedByHand marks each theft that begins later than in a tried ruling, though that has not been taken back yet.
+// A start that its file already had when that was last given has not been edited, and keeps the mark that it had then.
+func (g *Given) markPostponedByHand(tried []TriedRuling) {
+	var own ruling.Draft
+	var all []ruling.Draft
+	for _, old := range tried {
+		if all = append(all, old.Draft); old.File == g.File {
+			own = old.Draft
+		}
+	}
+	g.Draft.MarkPostponed(own, all)
 }
 
 // checkTakeBack refuses to take back what the ruling still decides, since only a person knows which of the two is meant.

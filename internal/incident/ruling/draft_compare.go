@@ -208,13 +208,20 @@ func (d *Draft) losesOfStretch(was *rules.Stretch) (lost []Item) {
 	return lost
 }
 
-// MarkPostponed marks each theft that an older version of the draft began earlier, or has marked at the same start. Where only
-// one of the two gives a time, it cannot tell, and marks the theft: a dispute then asks before it moves the start.
-func (d *Draft) MarkPostponed(old Draft) {
+// MarkPostponed marks each theft that some tried drafts began earlier, unless own, the draft's last version, has the same start.
+// Where only one of two gives a time, it cannot tell, and marks the theft: a dispute then asks before it moves the start.
+func (d *Draft) MarkPostponed(own Draft, tried []Draft) {
 	d.Stolen = slices.Clone(d.Stolen) // the caller's copy stays as its file has it
-	for _, item := range old.Stolen {
-		if was, theft := old.earliestTheftOf(item.Key), d.earliestTheftOf(item.Key); theft != nil {
-			theft.Postponed = theft.Postponed || was.mayBeginBefore(theft) || was.Postponed && !theft.mayBeginBefore(was)
+	for _, item := range d.Stolen {
+		theft := d.earliestTheftOf(item.Key)
+		if was := own.earliestTheftOf(item.Key); was != nil && !was.mayBeginBefore(theft) && !theft.mayBeginBefore(was) {
+			theft.Postponed = theft.Postponed || was.Postponed
+			continue
+		}
+		for _, old := range tried {
+			if was := old.earliestTheftOf(item.Key); was != nil {
+				theft.Postponed = theft.Postponed || was.mayBeginBefore(theft) || was.Postponed && !theft.mayBeginBefore(was)
+			}
 		}
 	}
 }

@@ -86,7 +86,7 @@ func (all TakenBack) With(old, d Draft) TakenBack {
 	var added TakenBack
 	for _, was := range old.Stolen {
 		theft := d.earliestTheftOf(was.Key)
-		if theft == nil || theft.Postponed && was.mayBeginBefore(theft) {
+		if theft == nil || theft.postpones(&was) {
 			added = append(added, Retraction{Item: was.item(), Theft: was.start(), Start: theft.start()})
 			for _, index := range was.Disowned { // or else its dispute would now void it by name
 				added = append(added, Retraction{Item: DraftVoid{Index: &index}.item(), Void: &index})
@@ -146,6 +146,12 @@ func (all TakenBack) MarkPostponed(d *Draft) {
 			theft.Postponed = true
 		}
 	}
+}
+
+// postpones goes by the mark where it cannot compare, since a dispute too may put an entry in the place of a time.
+func (t *DraftTheft) postpones(was *DraftTheft) bool {
+	order, isKnown := t.compareStart(was)
+	return order > 0 || !isKnown && t.Postponed
 }
 
 // start returns only the key and the start of a theft, which may be nil.
