@@ -134,3 +134,27 @@ func TestAnotherOrderIsToldAndLatecomersWaitForNoFrozenWitnessAndHearWhenItIsOve
 	recovering.exits(0)
 	s.trustee(4).attend().await("The last recovery is OVER: trustee-1, trustee-2, trustee-4 signed")
 }
+
+func TestAnEditThatEndsAWaitingRecoveryWithdrawsItsRecord(t *testing.T) {
+	s := newScene(t).theft(func() {})
+	commander := s.operator()
+	all := []*program{s.trustee(0).attend(), s.trustee(1).attend(), s.trustee(2).attend()}
+	args := recoverArgs("--wait", "--ruling", s.ruling)
+	recovering := commander.start(args...)
+	words := recovering.words()
+	for _, r := range all {
+		r.asks(fenceQuestion, words)
+	}
+	for _, r := range all {
+		r.say("yes")
+	}
+	words = recovering.words()
+	for _, r := range all {
+		r.asks(recordQuestion, words)
+	}
+	s.Check(os.Rename(s.Ruling("{}"), s.ruling))
+	s.Expect(recovering.exits(1), "--take-back", "must not sign")
+	for _, r := range all {
+		r.await("WITHDRAWN")
+	}
+}
