@@ -47,13 +47,15 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 	signatures.Returned = ceremony.ReadInbox(desk.Inbox())
 	options.Signatures, options.Propose = signatures, desk.Propose
 	var reached stop
-	var shown string // the words of the last guide that was written
+	var shown string    // the words of the last guide that was written
+	var isOutdated bool // what the trustees are asked to sign is of a ruling that has been edited since
 	draft := watchRuling(f.ruling, options.Ruling, options.Log)
 	options.Await = func(o *recovery.Outcome, waiting *ceremony.Waiting, meanwhile func()) *ceremony.Signatures {
 		if reached = f.stopAt(cmd, signatures, o, waiting); reached.guide == nil {
 			return nil
 		}
 		copies, err := desk.Collect(cmd.Context(), waiting)
+		isOutdated = isOutdated && err != nil
 		if status := desk.Status(); err == nil && status != nil {
 			reached.guide, err = f.waitingGuide(cmd, waiting, o.Addresses, reached.order, status)
 		}
@@ -87,12 +89,15 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 	for draft.next != nil || outcome.Superseded {
 		if draft.next != nil {
 			options.Log.Printf("%s has changed, so starting again under it", f.ruling)
-			options.Ruling, draft.next = draft.next, nil
+			options.Ruling, draft.next, isOutdated = draft.next, nil, true
 		} else {
 			options.Log.Printf("a later epoch has opened, so starting again with a new fence")
 		}
 		options.Signatures.Returned = ceremony.ReadInbox(desk.Inbox())
 		outcome, err = recovery.Run(cmd.Context(), options)
+	}
+	if isOutdated && err != nil {
+		desk.WithdrawRecord()
 	}
 	if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits {
 		if besides := strings.TrimSpace(strings.Replace(err.Error(), waiting.Error(), "", 1)); besides != "" {

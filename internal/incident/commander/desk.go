@@ -165,6 +165,21 @@ func (d *Desk) Status() *board.Status {
 	return d.session.status(d.writes)
 }
 
+// WithdrawRecord takes back a record that is no longer meant, since one signature would fix it. One that has a signature stays.
+func (d *Desk) WithdrawRecord() {
+	status := d.Status()
+	if d.record == nil || status != nil && (status.Stage != board.Drafted || len(status.Signed()) > 0) {
+		return
+	}
+	if status != nil {
+		d.session.mu.Lock()
+		d.session.withdraw()
+		d.session.mu.Unlock()
+		d.Log.Printf("taking the record out of the mailbox")
+	}
+	d.Log.Printf("WARNING: the drafted record has the earlier ruling: tell the trustees that they must not sign it, or any copy of it")
+}
+
 // Close ends the use of the mailbox. A command that waited, and ends before the fence is signed, takes its proposal back:
 // trustees must not stop writes for a commander who has left.
 func (d *Desk) Close() {
