@@ -199,9 +199,9 @@ func (w *waiter) awaitRecord() *trust.Record {
 func TestAWaitingRecoveryDraftsUnderTheRulingAsItIsAmended(t *testing.T) {
 	testenv.Slow(t)
 	s := newTheft(t)
-	amended, ruling := s.rule(), s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, s.genuine))
+	amended, ruling := s.rule(), s.Ruling(`{}`)
 	s.NewAttempt("waiting") // where the amendment has not been tried
-	w := s.startRecovering("--ruling", ruling, "--take-back", fmt.Sprint("void:", s.genuine), "--new-keys", s.TempDir())
+	w := s.startRecovering("--ruling", ruling, "--new-keys", s.TempDir())
 	s.Check(os.Rename(amended, ruling))
 	w.signFence()
 	if record := w.awaitRecord(); len(record.Ruling.Stolen) != 1 || len(record.Ruling.Void) != 0 {
