@@ -253,3 +253,4 @@ Commits are named by their hashes. Those between 0.17.0 and 0.18.0 were lost, an
 - [What a founding and a run were given](what-a-run-was-given.md)
 - [A second reading of the tests that expected a bug](second-reading-of-known-issues.md)
 - [Tests that fail by chance](tests-that-fail-by-chance.md)
+- [The checks of the promises for 0.19.0](promise-checks-0.19.md)

@@ -48,6 +48,12 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [board-many-witnesses-keep-trustees-from-ready](board-many-witnesses-keep-trustees-from-ready.md) | With about 550 cosignatures on a checkpoint, no trustee could say that it was ready |
 | [board-recover-says-nothing-is-stopped](board-recover-says-nothing-is-stopped.md) | In an epoch that was fenced already, `recover` said "Nothing is stopped yet" |
 | [board-status-says-writes-are-stopped](board-status-says-writes-are-stopped.md) | `incident status` said that writes were stopped while changes were still saved |
+| [board2-flood-lets-recover-fence-on-a-disk-too-small](board2-flood-lets-recover-fence-on-a-disk-too-small.md) | After a flood, `recover` fenced on a disk that was too small to finish |
+| [board2-hole-changes-the-records-version](board2-hole-changes-the-records-version.md) | A recovery with a hole announced version 3, and then said CHANGED |
+| [board2-one-fenced-witness-passes-for-stopped-writes](board2-one-fenced-witness-passes-for-stopped-writes.md) | One fenced witness passed for stopped writes |
+| [board2-one-old-party-strands-many-member-keys](board2-one-old-party-strands-many-member-keys.md) | With an earlier commander or trustee, many members' keys still strand the signatures (open) |
+| [board2-running-attend-is-deaf-after-a-rival-record](board2-running-attend-is-deaf-after-a-rival-record.md) | A running `attend` was told that it would see the next proposal, and did not |
+| [board2-trustees-copy-refutes-a-hole-only-after-the-fence](board2-trustees-copy-refutes-a-hole-only-after-the-fence.md) | Trustees who held the lost entries said so only once writes were stopped |
 | [bogus-abandoned-line-passes-unsaved-round](bogus-abandoned-line-passes-unsaved-round.md) | One made-up `abandoned` line got an unsaved round past `trustee check` |
 | [branch-a-hole-lets-an-unsaved-branch-be-cut-at](branch-a-hole-lets-an-unsaved-branch-be-cut-at.md) | A branch in a hole was offered as a cut |
 | [brim-stored-documents-take-the-logs-room](brim-stored-documents-take-the-logs-room.md) | With no mirrors, nearly full replicas stay out of Raft after an erasure and a restart |
@@ -270,6 +276,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [cut-records-block-recovery](cut-records-block-recovery.md) | Large records that were cut many times ran a recovery out of memory |
 | [daily-check-reads-the-cache](daily-check-reads-the-cache.md) | The daily check missed rot behind the page cache |
 | [damaged-progress-ends-every-run](damaged-progress-ends-every-run.md) | Damage to one part of a saved state ended every run |
+| [dates-misjudge-some-dumps](dates-misjudge-some-dumps.md) | `reconcile` misjudges the age of some dumps |
 | [dead-branch-blinds-the-monitor](dead-branch-blinds-the-monitor.md) | The monitor dated a lapsed sale by a branch that was given up |
 | [dead-branch-undates-later-sales](dead-branch-undates-later-sales.md) | A branch that was given up kept later sales from being dated |
 | [dead-connections-delay-the-handover](dead-connections-delay-the-handover.md) | Dead connections kept a leader that was cut off from handing over for 5 s |
@@ -723,6 +730,15 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [member-whois-loses-the-allocation](member-whois-loses-the-allocation.md) | WHOIS "proved" that nothing lay around a network inside an allocation |
 | [members-erasure-never-reaches-the-mirrors](members-erasure-never-reaches-the-mirrors.md) | A member's erasure never reached the mirrors |
 | [members-left-out-object-is-an-alarm](members-left-out-object-is-an-alarm.md) | A member's object that the importer left out raised an alarm |
+| [members2-create-in-an-outage-mixes-two-customers](members2-create-in-an-outage-mixes-two-customers.md) | A creation in an outage mixed two customers' fields |
+| [members2-erase-exits-0-and-leaves-the-present-details](members2-erase-exits-0-and-leaves-the-present-details.md) | `contact erase` exited 0 and left the present details |
+| [members2-leftover-file-restores-a-route](members2-leftover-file-restores-a-route.md) | An old RPSL file beside the new one brought a withdrawn route back |
+| [members2-manifest-skips-reconciles-guards](members2-manifest-skips-reconciles-guards.md) | `reconcile` took a manifest, and checked neither its sources nor its age |
+| [members2-page-tab-overwrites-a-change-on-its-way](members2-page-tab-overwrites-a-change-on-its-way.md) | A second tab overwrote a change that was on its way |
+| [members2-quiet-run-forgets-a-new-own-source](members2-quiet-run-forgets-a-new-own-source.md) | A run with no changes did not keep a new `--own-source` |
+| [members2-rerun-stays-unknown-after-a-sibling-change](members2-rerun-stays-unknown-after-a-sibling-change.md) | A rerun exited 3 for ever after a change beside it |
+| [members2-sync-publishes-what-reconcile-withdrew](members2-sync-publishes-what-reconcile-withdrew.md) | `record sync` published a value that `reconcile` had withdrawn |
+| [members2-undo-still-misses-an-unknown-change](members2-undo-still-misses-an-unknown-change.md) | Five ways to undo an unknown change said that nothing was there |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
 | [merge-drafted-edit-revives-an-assignment](merge-drafted-edit-revives-an-assignment.md) | A drafted edit revived an assignment, and a deletion still stopped other orders |
 | [mirror-disk-holds-the-sale-given-up](mirror-disk-holds-the-sale-given-up.md) | A ruling gave up a saved sale that a mirror's disk held |
@@ -749,6 +765,12 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [nginx-spools-and-holds-back-excerpts](nginx-spools-and-holds-back-excerpts.md) | nginx spooled excerpts to its disk, and held back their keep-alives |
 | [no-alert-for-a-server-that-keeps-dying](no-alert-for-a-server-that-keeps-dying.md) | No alert fired for a monitor or follower that kept dying |
 | [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice told of a transfer that was given up |
+| [nodes2-audit-blames-a-node-that-withholds](nodes2-audit-blames-a-node-that-withholds.md) | An audit blamed the nodes that withheld a document as their seed said |
+| [nodes2-backup-check-passes-a-planted-withheld-list](nodes2-backup-check-passes-a-planted-withheld-list.md) | A list that was planted in a backup hid evidence |
+| [nodes2-released-document-is-left-in-the-backup](nodes2-released-document-is-left-in-the-backup.md) | The way to keep a document whose erasure was lost left it only in a backup |
+| [nodes2-restarted-old-replica-serves-stolen-keys](nodes2-restarted-old-replica-serves-stolen-keys.md) | An old replica that restarted served stolen keys again |
+| [nodes2-restore-from-a-backup-serves-a-withheld-document](nodes2-restore-from-a-backup-serves-a-withheld-document.md) | A restored replica serves data whose erasure a recovery gave up |
+| [nodes2-rival-record-hides-a-recovery](nodes2-rival-record-hides-a-recovery.md) | A rival record kept an old replica from hearing of a recovery |
 | [note-outlives-a-change-settled-elsewhere](note-outlives-a-change-settled-elsewhere.md) | A command reports its earlier run, which was settled from another memory |
 | [notices-after-a-flood-omit-the-new-theft](notices-after-a-flood-omit-the-new-theft.md) | After a flood, a holder's notice left out the theft |
 | [notices-omit-a-withdrawn-short-name](notices-omit-a-withdrawn-short-name.md) | A recovery's lists left out the short names that it withdrew or restored |
@@ -1025,6 +1047,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [record-mirror-keeps-dropped-copy](record-mirror-keeps-dropped-copy.md) | Mirrors kept a dropped round's copy of an erased document |
 | [record-old-disk-asks-once](record-old-disk-asks-once.md) | A replica on an old disk that missed the witnesses at its start went on serving old answers |
 | [record-resent-batch-stays-unknown](record-resent-batch-stays-unknown.md) | A saved batch that was sent again timed out at every try |
+| [record-restart-hides-a-damaged-tail](record-restart-hides-a-damaged-tail.md) | A node's restart hid the rest of its damaged tail from a recovery, which then cut saved updates |
 | [record-slow-cosigners-let-a-backup-serve](record-slow-cosigners-let-a-backup-serve.md) | Restored replicas served the backup's state while slow cosigners were all up |
 | [record-slow-witnesses-block-a-restart](record-slow-witnesses-block-a-restart.md) | A replica that restarted never voted while the witnesses took over 2 s |
 | [record-start-order-turns-off-the-lag-check](record-start-order-turns-off-the-lag-check.md) | If the replicas had started before the witnesses, one that fell behind later never said so |
@@ -1149,6 +1172,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [rerun-of-a-set-addition-fails-after-any-removal](rerun-of-a-set-addition-fails-after-any-removal.md) | A rerun of `as-set add` fails after another member is removed |
 | [rerun-takes-its-fence-for-anothers](rerun-takes-its-fence-for-anothers.md) | A recovery that had saved no answer took its own fence for another's |
 | [rerun-takes-slow-witnesses-for-down](rerun-takes-slow-witnesses-for-down.md) | A recovery that went on from saved answers took slow witnesses for down |
+| [restarted-follower-waits-after-a-kill-in-mid-round](restarted-follower-waits-after-a-kill-in-mid-round.md) | A follower with a sound directory is silent after a kill in mid-round, while the mirrors are down |
 | [restore-drops-older-verdicts](restore-drops-older-verdicts.md) | A restore left the verdicts of earlier recoveries in the backup |
 | [restore-signs-a-forged-field](restore-signs-a-forged-field.md) | A sync signed a thief's field, which then survived the recovery |
 | [restore-stuck-around-a-nested-record](restore-stuck-around-a-nested-record.md) | A sync could not restore unlike parts around another record |
@@ -1219,7 +1243,17 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [rulings2-stretch-keeps-a-lapsed-sale](rulings2-stretch-keeps-a-lapsed-sale.md) | A lapsed sale in a voided stretch was certified |
 | [rulings2-theft-dated-back-by-time-is-forgotten](rulings2-theft-dated-back-by-time-is-forgotten.md) | A certified theft that was dated back by a time was forgotten |
 | [rulings2-withdrawal-lets-a-dispute-move-a-start-back](rulings2-withdrawal-lets-a-dispute-move-a-start-back.md) | After a withdrawal, a dispute moved a postponed start back |
+| [rulings3-damaged-note-is-wiped-by-an-audit](rulings3-damaged-note-is-wiped-by-an-audit.md) | An audit with only `--irregular` wiped a damaged note |
+| [rulings3-earlier-directory-forgets-its-irregular-void](rulings3-earlier-directory-forgets-its-irregular-void.md) | An earlier release's decision on irregular changes was not guarded |
+| [rulings3-ended-wait-leaves-the-old-record-asked](rulings3-ended-wait-leaves-the-old-record-asked.md) | An edit that ended `recover --wait` left the old record on the trustees' screens |
+| [rulings3-keep-weakens-a-tried-irregular-void](rulings3-keep-weakens-a-tried-irregular-void.md) | A keep overrode a tried decision to void irregular changes |
+| [rulings3-key-named-twice-is-refused-for-ever](rulings3-key-named-twice-is-refused-for-ever.md) | A ruling that named a key twice was refused for ever |
 | [rulings3-notice-offers-a-withdrawn-sale-as-dependent](rulings3-notice-offers-a-withdrawn-sale-as-dependent.md) | A notice offered a withdrawn sale whose verdict was `dependent` |
+| [rulings3-repeated-dispute-brings-back-a-void](rulings3-repeated-dispute-brings-back-a-void.md) | A repeated dispute brought back a void |
+| [rulings3-repeated-dispute-brings-back-an-exception](rulings3-repeated-dispute-brings-back-an-exception.md) | A repeated dispute brought back an exception |
+| [rulings3-side-rule-lets-a-dispute-move-a-start-back](rulings3-side-rule-lets-a-dispute-move-a-start-back.md) | A side file let a dispute move a start back |
+| [rulings3-stale-copy-brings-back-a-theft-by-its-older-start](rulings3-stale-copy-brings-back-a-theft-by-its-older-start.md) | A stale copy brought back a theft by its older start |
+| [rulings3-take-back-is-ignored-if-the-file-has-it](rulings3-take-back-is-ignored-if-the-file-has-it.md) | `--take-back` did nothing if the file still had the decision |
 | [runbook-documents-at-an-old-replicas-url-are-not-handed-on](runbook-documents-at-an-old-replicas-url-are-not-handed-on.md) | Documents that only an old replica served reached no new node |
 | [runbook-interrupted-recovery-drops-late-documents](runbook-interrupted-recovery-drops-late-documents.md) | An interrupted recovery counted a late backup's documents, and handed none on |
 | [runbook-late-source-hides-entries-that-no-node-has](runbook-late-source-hides-entries-that-no-node-has.md) | A late backup hid that no node had some entries |
@@ -1572,6 +1606,10 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [watch-silent-about-a-later-fence](watch-silent-about-a-later-fence.md) | A running watch never mentioned a fence |
 | [watch-stalls-on-a-batch-of-sales](watch-stalls-on-a-batch-of-sales.md) | `watch` takes quadratic time over sales that were drafted together |
 | [watch-with-a-full-output-pages-nobody](watch-with-a-full-output-pages-nobody.md) | `watch --exec` paged nobody if its output was full or closed |
+| [watch2-damaged-slot-makes-a-false-adjacency](watch2-damaged-slot-makes-a-false-adjacency.md) | One lost slot and a restart made a witness sign a false adjacency |
+| [watch2-export-ignores-the-seen-mark](watch2-export-ignores-the-seen-mark.md) | An export, or a second watch, went back behind a checkpoint that was only marked |
+| [watch2-feed-dates-a-change-before-its-silence-notice](watch2-feed-dates-a-change-before-its-silence-notice.md) | A change that reached a follower late was dated before its warning of silence |
+| [watch2-trailing-upstream-keeps-a-follower-from-starting](watch2-trailing-upstream-keeps-a-follower-from-starting.md) | A follower whose upstreams trailed by 2.7 s never began to answer |
 | [watchers-claims-country-has-no-mark](watchers-claims-country-has-no-mark.md) | A new country beside a stored status had no mark |
 | [watchers-fenced-watch-stops-lookups](watchers-fenced-watch-stops-lookups.md) | After a `watch` in a fenced epoch, no follower could answer that client |
 | [watchers-follower-goes-back-under-an-intruder](watchers-follower-goes-back-under-an-intruder.md) | A follower that was killed after an intruder's round came back at an older checkpoint |
