@@ -30,7 +30,16 @@ func (s *site) runReviving(o recovery.Options) (listed revival) {
 	s.voidDroppedExceptions(o)
 	_, err := recovery.Run(s.Context(), o)
 	// To keep irregular changes covers only those that an audit has listed, as this refusal's has.
-	if refusal, ok := errors.AsType[*findings.Refusal](err); ok && refusal.Cause == findings.UndecidedIrregular {
+	if refusedAsUndecided(err) {
+		_, err = recovery.Run(s.Context(), o)
+	}
+	// Nor does it cover a lapsed sale inside a stretch that is voided, which must be kept by name.
+	if refusedAsUndecided(err) {
+		for _, c := range must(findings.Read(o.Dir)).Irregular {
+			if c.Decision == "" && o.Ruling.VoidIrregular.Contains(c.Index) && !c.Irregular.IsVoidedByStretch() {
+				o.Ruling.Keep = append(o.Ruling.Keep, c.Index)
+			}
+		}
 		_, err = recovery.Run(s.Context(), o)
 	}
 	if !refusedAsRevived(err) {
@@ -70,6 +79,11 @@ func (s *site) runReviving(o recovery.Options) (listed revival) {
 	}
 	s.check(run(proven, untried))
 	return listed
+}
+
+func refusedAsUndecided(err error) bool {
+	refusal, ok := errors.AsType[*findings.Refusal](err)
+	return ok && refusal.Cause == findings.UndecidedIrregular
 }
 
 func refusedAsRevived(err error) bool {
