@@ -254,3 +254,5 @@ Commits are named by their hashes. Those between 0.17.0 and 0.18.0 were lost, an
 - [A second reading of the tests that expected a bug](second-reading-of-known-issues.md)
 - [Tests that fail by chance](tests-that-fail-by-chance.md)
 - [The checks of the promises for 0.19.0](promise-checks-0.19.md)
+- [What the fixes of 0.19.0 cost, and what their testers found](cost-of-0.19.md)
+- [Leads after 0.19.0](leads-0.19.md)

@@ -1,8 +1,7 @@
 # Rewinds: recovering from a backup that is older than the latest record
 
 **The first rule, which the next sections describe, was reverted before any release.** It is 50a96b5d, with the parts of a2cda3d1, 39cee840, cd984492, aaa66050 and 6604907b that served it. After [why](#why-it-was-reverted) comes [the second rule](#the-second-rule).
-
-Neither of the two rules was released. The first is 50a96b5d, which a6875245 reverts. The second is 13c1e102, f40802ba and 36ec6f13, which 61b8e7c5 reverts.
+The second rule was not released either. It is 13c1e102, f40802ba and 36ec6f13, which 61b8e7c5 reverts.
 
 ## The problem
 
