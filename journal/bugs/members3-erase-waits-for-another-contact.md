@@ -1,0 +1,13 @@
+# An erasure waits for another contact's details
+
+**Found by** a model tester, as `members3-erase-waits-for-another-contact`.
+
+**How it showed.** `contact add --details` of one key exited 3. `contact erase` of another contact then exited 3 and sent nothing. 0.18.0 erases.
+
+**Cause.** `overtakes` counts an erasure as writing over any change of that holder with a document, and `crosses` now stops a command on that.
+
+**Caused by a fix?** Yes, by 7a3dfc0b.
+
+**Idea for a fix.** Compare the contacts' keys, as `refiles` does.
+
+**Test.** `TestKnownIssueAnErasureWaitsForAnotherContactsDetails`.
