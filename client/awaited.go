@@ -68,6 +68,10 @@ func crosses(draft, noted entry.Op) bool {
 // it is not in the log, and others about the same thing are, of which none wrote over it, and it would write over only its signers' own.
 // Once saved, the new change outranks the old, so the old one's late arrival does nothing.
 func (c *Client) MayRedraft(ctx context.Context, change *Change) (bool, error) {
+	// A party may have withdrawn a transfer, which the history of its numbers does not show.
+	if change.Op.Code() == entry.CodeTransfer {
+		return false, nil
+	}
 	since, err := c.entriesSince(ctx, change)
 	own := signers.Of(change.Change)
 	return len(since) > 0 && !slices.ContainsFunc(since, func(item history.Item) bool {

@@ -8,6 +8,6 @@
 
 **Caused by a fix?** Yes, by 7a3dfc0b.
 
-**Idea for a fix.** Note only the changes that no `.bundle` note has yet.
+**Fix.** A submission notes only the changes that no `.bundle` note has yet.
 
-**Test.** `TestKnownIssueEachSubmissionOfABundleLeavesANote`.
+**Test.** `TestABundleHasOneNoteHoweverOftenItIsSubmitted`.

@@ -8,6 +8,6 @@
 
 **Caused by a fix?** Yes, by 7a3dfc0b.
 
-**Idea for a fix.** Never redraft a transfer: `--afresh` is there for that.
+**Fix.** No transfer is redrafted: `--afresh` is there for that.
 
-**Test.** `TestKnownIssueARerunRevivesAWithdrawnSale`.
+**Test.** `TestNoRerunRevivesAWithdrawnSale`.

@@ -119,10 +119,8 @@ func Sifted(ctx context.Context, c *client.Client, b client.Bundle, results []cl
 	if err := c.Pending().KeepIDs(ids); err != nil {
 		return nil, err
 	}
-	if len(noted) > 0 { // for the checks of other commands
-		if _, err := c.Pending().KeepBatchOf(client.OfBundle, noted); err != nil {
-			return nil, err
-		}
+	if err := noteBundle(c.Pending(), noted); err != nil {
+		return nil, err
 	}
 	byOutcome := map[api.Outcome]client.Bundle{}
 	for n, result := range c.SubmitPatiently(ctx, sent) {
@@ -140,4 +138,22 @@ func Worse(worst, next error) error {
 		return next
 	}
 	return worst
+}
+
+// noteBundle notes changes for the checks of other commands, but for those that an earlier submission has noted.
+func noteBundle(p client.Pending, changes []*entry.Change) error {
+	earlier, err := p.BatchesOf(client.OfBundle)
+	if err != nil {
+		return err
+	}
+	isNoted := map[entry.ID]bool{}
+	for _, batch := range earlier {
+		for _, change := range batch.Changes {
+			isNoted[change.ID()] = true
+		}
+	}
+	if changes = slices.DeleteFunc(changes, func(change *entry.Change) bool { return isNoted[change.ID()] }); len(changes) > 0 {
+		_, err = p.KeepBatchOf(client.OfBundle, changes)
+	}
+	return err
 }

@@ -32,7 +32,7 @@ func (d *desk) notesEnding(ending string) []string {
 	return paths
 }
 
-func TestKnownIssueARerunRevivesAWithdrawnSale(t *testing.T) {
+func TestNoRerunRevivesAWithdrawnSale(t *testing.T) {
 	d := newDeskInItsDir(t)
 	const sale = "transfer 10.1.1.0/24 --to BOB" + byParties
 	d.lose(sale, false)
@@ -44,7 +44,7 @@ func TestKnownIssueARerunRevivesAWithdrawnSale(t *testing.T) {
 	d.must("route add 10.1.1.0/24 AS1" + byAlice)
 	size := d.View().Tree.N
 	if said, _ := d.try(sale); d.View().Tree.N != size {
-		t.Skipf("known issue: the withdrawn sale is made:\n%s", said)
+		t.Errorf("the withdrawn sale is made:\n%s", said)
 	}
 }
 
@@ -69,14 +69,14 @@ func TestKnownIssueASyncMissesABundleOnItsWay(t *testing.T) {
 	}
 }
 
-func TestKnownIssueEachSubmissionOfABundleLeavesANote(t *testing.T) {
+func TestABundleHasOneNoteHoweverOftenItIsSubmitted(t *testing.T) {
 	d := newDeskInItsDir(t)
 	d.bundleOne("route.change", "route add 10.1.1.0/24 AS1")
 	for range 3 {
 		d.lose("change submit route.change", false)
 	}
-	if notes := d.notesEnding(string(client.OfBundle)); len(notes) > 1 {
-		t.Skipf("known issue: one bundle has %d notes", len(notes))
+	if notes := d.notesEnding(string(client.OfBundle)); len(notes) != 1 {
+		t.Errorf("one bundle has %d notes", len(notes))
 	}
 }
 
