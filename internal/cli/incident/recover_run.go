@@ -96,7 +96,7 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 		options.Signatures.Returned = ceremony.ReadInbox(desk.Inbox())
 		outcome, err = recovery.Run(cmd.Context(), options)
 	}
-	if isOutdated && err != nil {
+	if isOutdated && err != nil || outcome.GaveUpDraft && outcome.Record == nil {
 		desk.WithdrawRecord()
 	}
 	if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits {

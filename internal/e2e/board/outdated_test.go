@@ -8,7 +8,7 @@ import (
 	"meridian.example/cadastre/internal/incident/board"
 )
 
-func TestKnownIssueARefusedRerunLeavesTheOldRecordAsked(t *testing.T) {
+func TestARefusedRerunWithdrawsTheOldRecord(t *testing.T) {
 	s := newScene(t).theft(func() {})
 	commander := s.operator()
 	all := []*program{s.trustee(0).attend(), s.trustee(1).attend(), s.trustee(2).attend()}
@@ -31,6 +31,6 @@ func TestKnownIssueARefusedRerunLeavesTheOldRecordAsked(t *testing.T) {
 	out := commander.run(1, args...)
 	s.Expect(out, "--take-back")
 	if isAsked := s.trustee(4).status().Stage == board.Drafted; isAsked || !strings.Contains(out, "must not sign") {
-		t.Skipf("known issue: the record with the earlier ruling is still in the mailbox (%t), or the commander is not told to stop the trustees", isAsked)
+		t.Fatalf("the record with the earlier ruling is still in the mailbox (%t), or the commander is not told to stop the trustees", isAsked)
 	}
 }

@@ -167,17 +167,19 @@ func (d *Desk) Status() *board.Status {
 
 // WithdrawRecord takes back a record that is no longer meant, since one signature would fix it. One that has a signature stays.
 func (d *Desk) WithdrawRecord() {
-	status := d.Status()
-	if d.record == nil || status != nil && (status.Stage != board.Drafted || len(status.Signed()) > 0) {
+	if d.record == nil {
 		return
 	}
-	if status != nil {
+	if d.problem() == nil { // it may be an earlier run that posted the record
+		if len(d.session.latest().Signers(d.record)) > 0 {
+			return
+		}
 		d.session.mu.Lock()
 		d.session.withdraw()
 		d.session.mu.Unlock()
 		d.Log.Printf("taking the record out of the mailbox")
 	}
-	d.Log.Printf("WARNING: the drafted record has the earlier ruling: tell the trustees that they must not sign it, or any copy of it")
+	d.Log.Printf("WARNING: the drafted record is no longer meant: tell the trustees that they must not sign it, or any copy of it")
 }
 
 // Close ends the use of the mailbox. A command that waited, and ends before the fence is signed, takes its proposal back:

@@ -22,6 +22,8 @@ type earlierDraft struct {
 	outdated *trust.Record
 	// accepted is the record that follows the fenced epoch, if the cosigners have one.
 	accepted *trust.Record
+	// isGivenUp says that this run is to replace an unsigned draft.
+	isGivenUp bool
 }
 
 // A draftReview decides whether the record that an earlier run drafted still stands.
@@ -87,6 +89,7 @@ func (d *draftReview) checkDrafted(record *trust.Record) error {
 // redraft gives up an unsigned draft for a new one.
 func (d *draftReview) redraft(record *trust.Record, why string) {
 	d.log.Printf("drafting the record again, %s: destroy any copies of the old draft", why)
+	d.kept.isGivenUp = true
 	d.asked.inheritOptions(record)
 }
 

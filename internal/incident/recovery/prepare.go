@@ -30,6 +30,7 @@ type prepareStep struct {
 	view    *view
 	asked   *request
 	trial   *trial
+	outcome *Outcome
 }
 
 // prepared is a recovery that nothing is known to stand in the way of.
@@ -47,7 +48,7 @@ type prepared struct {
 func (p *pass) prepareStep() *prepareStep {
 	dir, log := p.view.dir, p.view.log
 	return &prepareStep{
-		options: p.options, dir: dir, log: log, view: p.view, asked: p.asked,
+		options: p.options, dir: dir, log: log, view: p.view, asked: p.asked, outcome: p.outcome,
 		trial: &trial{options: p.options, dir: dir, log: log, view: p.view, asked: p.asked, held: p.held, outcome: p.outcome},
 	}
 }
@@ -90,7 +91,8 @@ func (p *prepareStep) run(ctx context.Context, found *survey) (*prepared, error)
 		return nil, err
 	}
 	review := &draftReview{dir: p.dir, log: p.log, view: p.view, asked: p.asked, copies: copies}
-	if ready.earlier, err = review.run(ctx); err != nil {
+	ready.earlier, err = review.run(ctx)
+	if p.outcome.GaveUpDraft = ready.earlier.isGivenUp; err != nil {
 		return nil, err
 	}
 	ready.earlier.accepted = accepted

@@ -111,6 +111,8 @@ type Outcome struct {
 	Earlier bool
 	// Superseded is set if a later epoch opened while the fence waited for signatures. Another run drafts it anew.
 	Superseded bool
+	// GaveUpDraft is set if an earlier run's unsigned record is no longer meant, whether or not Record has replaced it.
+	GaveUpDraft bool
 	// Undelivered are the addresses in Deliver that neither took the seed nor had it.
 	Undelivered []string
 }
