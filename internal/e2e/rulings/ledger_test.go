@@ -15,7 +15,7 @@ func (s *inquest) undoes(index string) bool {
 	return site.Must(findings.Read(s.AuditDir)).Skipped(indexOf(index)) != nil
 }
 
-func TestKnownIssueAVoidThatBecameATheftBarsItsHoldersDispute(t *testing.T) {
+func TestAVoidThatBecameATheftBarsNoDispute(t *testing.T) {
 	s := newInquest(t)
 	first, second := s.sell(s.sellersKey), s.sell(s.sellersKey)
 	dispute := s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, first), "--not-mine", first)
@@ -29,11 +29,11 @@ func TestKnownIssueAVoidThatBecameATheftBarsItsHoldersDispute(t *testing.T) {
 	out, _ := s.Text(append(args, dispute)...)
 	s.Text(append(args, "--stolen", at(s.sellersKey, second))...)
 	if isOverruled, stands := strings.Contains(out, "OVERRULED"), !s.undoes(first); isOverruled || stands {
-		t.Skipf("known issue: a dispute that agrees with the ruling is overruled (%t), and a later start lets the disowned sale stand (%t)", isOverruled, stands)
+		t.Fatalf("a dispute that agrees with the ruling is overruled (%t), and a later start lets the disowned sale stand (%t)", isOverruled, stands)
 	}
 }
 
-func TestKnownIssueADisputeVoidsWhatWasTakenOutOfDisownedInASecondEdit(t *testing.T) {
+func TestNoDisputeVoidsWhatWasTakenOutOfDisownedInASecondEdit(t *testing.T) {
 	s := newInquest(t)
 	honest, theft := s.sell(s.sellersKey), s.sell(s.sellersKey)
 	dispute := s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, honest), "--not-mine", honest)
@@ -47,7 +47,7 @@ func TestKnownIssueADisputeVoidsWhatWasTakenOutOfDisownedInASecondEdit(t *testin
 	}
 	s.Text("rule", "--dir", s.AuditDir, "--ruling", s.ruling, dispute)
 	if s.undoes(honest) {
-		t.Skipf("known issue: the repeated dispute voids entry %s, which the trustees had spared", honest)
+		t.Fatalf("the repeated dispute voids entry %s, which the trustees had spared", honest)
 	}
 }
 

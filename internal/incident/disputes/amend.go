@@ -51,11 +51,10 @@ func (all Statements) Amend(draft *ruling.Draft, step Step, c explain.Case) ([]r
 		}
 	}
 	draft.KeepCertified(c.Chain().Effects(), c.Ruling)
-	disowned = slices.DeleteFunc(disowned, func(change ruling.Disowned) bool { return step.TakenBack.BarsVoid(change.Index) })
 	confirm := func(key sig.PublicKey, indexes []uint64) {
 		draft.Confirm(key, slices.DeleteFunc(slices.Clone(indexes), step.TakenBack.BarsException))
 	}
-	voids := slices.Concat(step.Void, draft.Disown(disowned))
+	voids := slices.Concat(step.Void, draft.Disown(disowned, step.TakenBack))
 	for _, st := range all.accepted() {
 		for _, theft := range st.Ruling.Stolen {
 			confirm(theft.Key, theft.Except)

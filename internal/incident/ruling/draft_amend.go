@@ -129,7 +129,8 @@ type Disowned struct {
 
 // Disown decides against those of some changes that the draft does not keep, and returns the voids that this takes. Every client
 // fetches a ruling, so a change that falls with its keys' thefts gets no void, but a note in case a start moves past it.
-func (d *Draft) Disown(changes []Disowned) (voids []rules.Void) {
+// It adds no void that was taken back.
+func (d *Draft) Disown(changes []Disowned, takenBack TakenBack) (voids []rules.Void) {
 	decisions := d.Decisions()
 	for _, change := range changes {
 		stillCounts := func(key sig.PublicKey) bool {
@@ -139,7 +140,9 @@ func (d *Draft) Disown(changes []Disowned) (voids []rules.Void) {
 		switch {
 		case decisions[change.Index] == findings.Keep:
 		case len(change.Keys) == 0 || slices.ContainsFunc(change.Keys, stillCounts):
-			voids = append(voids, change.Void)
+			if !takenBack.BarsVoid(change.Index) {
+				voids = append(voids, change.Void)
+			}
 		default:
 			for _, key := range change.Keys {
 				if theft := d.TheftOf(key); !slices.Contains(theft.Disowned, change.Index) {

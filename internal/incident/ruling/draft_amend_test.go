@@ -29,7 +29,7 @@ func TestADisputeNeverShortensATheftAndNamesNothingTwice(t *testing.T) {
 			d.DateBack(theft.Key, theft.From, resolved)
 			d.Confirm(theft.Key, theft.Except)
 		}
-		if d.Disown([]Disowned{{Void: added.Void[0]}}); !d.NamesTheSame(want) || d.NamesTheSame(added) {
+		if d.Disown([]Disowned{{Void: added.Void[0]}}, nil); !d.NamesTheSame(want) || d.NamesTheSame(added) {
 			t.Errorf("the draft is %+v", d)
 		}
 	}

@@ -22,6 +22,7 @@ type Retraction struct {
 	Stretch *rules.Stretch `json:"stretch,omitempty"`
 	Left    *rules.Stretch `json:"left,omitempty"`
 
+	// Void may not be voided by name. It may still fall with a theft, which is a decision of its own.
 	Void *uint64 `json:"void,omitempty"`
 	Keep *uint64 `json:"keep,omitempty"`
 	// Except is from the theft of Key.
@@ -41,7 +42,7 @@ func (r Retraction) barsStart(theft *DraftTheft) bool {
 
 // ReversedBy returns the retractions that a draft goes against.
 func (all TakenBack) ReversedBy(d *Draft) (reversed TakenBack) {
-	decisions, kept := d.Decisions(), setOf(d.Keep)
+	voided, kept := d.voided(), setOf(d.Keep)
 	for _, r := range all {
 		var is bool
 		switch s := d.VoidIrregular; {
@@ -51,7 +52,7 @@ func (all TakenBack) ReversedBy(d *Draft) (reversed TakenBack) {
 			first, end := max(s.First, r.Stretch.First), min(s.End, r.Stretch.End)
 			is = first < end && (r.Left == nil || first < r.Left.First || end > r.Left.End)
 		case r.Void != nil:
-			is = decisions[*r.Void] == findings.Void
+			is = voided[*r.Void]
 		case r.Keep != nil:
 			is = kept[*r.Keep]
 		case r.Except != nil:
@@ -71,7 +72,7 @@ func (all TakenBack) BarsTheft(key sig.PublicKey, from uint64) bool {
 	return slices.ContainsFunc(all, func(r Retraction) bool { return r.barsStart(&DraftTheft{Key: key, From: &from}) })
 }
 
-// BarsVoid reports whether a dispute may not undo an entry.
+// BarsVoid reports whether a dispute may not void an entry by name.
 func (all TakenBack) BarsVoid(index uint64) bool {
 	return slices.ContainsFunc(all, func(r Retraction) bool { return r.Void != nil && *r.Void == index })
 }
@@ -107,8 +108,23 @@ func (all TakenBack) With(old, d Draft) TakenBack {
 	if was, s := old.VoidIrregular, d.VoidIrregular; was != nil && (s == nil || s.First > was.First || s.End < was.End) {
 		added = append(added, Retraction{Item: stretchItem(was), Stretch: was, Left: s})
 	}
-	added = added.without(added.ReversedBy(&d)) // d still has those
+	// d still has these.
+	added = added.without(added.ReversedBy(&d))
+	falls := d.fallingAsDisowned()
+	added = slices.DeleteFunc(added, func(r Retraction) bool { return r.Void != nil && falls[*r.Void] })
 	return slices.Concat(all.without(added), added)
+}
+
+// fallingAsDisowned returns the disowned changes that no start is known to have passed.
+func (d *Draft) fallingAsDisowned() map[uint64]bool {
+	falls := map[uint64]bool{}
+	decisions := d.Decisions()
+	for _, theft := range d.Stolen {
+		for _, index := range theft.Disowned {
+			falls[index] = falls[index] || decisions[index] == findings.Void && (theft.From == nil || *theft.From <= index)
+		}
+	}
+	return falls
 }
 
 func (all TakenBack) without(some TakenBack) TakenBack {
