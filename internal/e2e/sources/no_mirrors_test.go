@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/sig"
 )
 
 func TestRecoveryWithNoMirrorsTakesTheDocumentsFromTheOldReplicas(t *testing.T) {
@@ -27,13 +28,23 @@ func TestRecoveryWithNoMirrorsTakesTheDocumentsFromTheOldReplicas(t *testing.T) 
 	}
 }
 
+// refusingDocuments stops the old replica, and returns a URL that serves its archive but gives no key a document.
+// A replica that ran on would hear of the recovery within seconds, and then admit the new log key and the new mirror.
+func refusingDocuments(s *site.Site) string {
+	s.StopReplicas()
+	a := must(archive.Open(s.Clone(s.Disk), archive.Options{}))
+	s.Cleanup(func() { _ = a.Close() })
+	return s.Mock("127.0.0.1:0", a.Handler(func(sig.PublicKey) bool { return false }).ServeHTTP)
+}
+
 func TestRecoveryIsNotOverWhileADocumentIsUnread(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
 	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Mirrors: cluster.NoMirrors})
 	_, key, doc := s.Person(s.Client())
+	source := refusingDocuments(s)
 	for range 2 {
-		text, status := s.Text(s.RecoverArgs("--source", s.Replicas[0].URL, "--document-key", s.NewPoolKey)...) // which reads nothing
+		text, status := s.Text(s.RecoverArgs("--source", source, "--document-key", s.NewPoolKey)...)
 		if status == 0 || !strings.Contains(text, "1 documents") || !archive.Exists(s.Seed()) {
 			t.Fatalf("status %d: %s", status, text)
 		}
@@ -51,7 +62,7 @@ func TestDocumentsThatALaterRunFindsReachAReplicaThatCannotSeeTheSeed(t *testing
 	t.Parallel()
 	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Mirrors: cluster.NoMirrors})
 	_, key, doc := s.Person(s.Client())
-	s.Recover(6, "--source", s.Replicas[0].URL, "--document-key", s.NewPoolKey) // which reads nothing
+	s.Recover(6, "--source", refusingDocuments(s), "--document-key", s.NewPoolKey)
 	s.Serve()
 	moved := filepath.Join(s.TempDir(), "elsewhere")
 	s.Check(os.Rename(s.AuditDir, moved))

@@ -213,7 +213,7 @@ func (d *documentsLeft) documentsToFinish(ctx context.Context, f *findings.Findi
 func (d *documentsLeft) documentSources() provenlog.Sources {
 	sources := d.view.sources
 	// Mirrors now serve the new epoch's keys, and no longer those that it dropped, such as the old operators'.
-	// Old replicas refuse the new log key, and with no mirrors only they have the documents. Only a node knows which it is.
+	// Old replicas refuse the new log key until they hear of it, and with no mirrors only they have the documents. Only a node knows which it takes.
 	sources.SpareKey = d.options.LogKey
 	if sources.Key == nil || d.hadMirrors() && !readsDocuments(d.opened.record, sources.Key.Public()) {
 		sources.Key, sources.SpareKey = d.options.LogKey, sources.Key
