@@ -88,7 +88,7 @@ Not tried: a reply that is really left unread for five minutes, one key's 320 Mi
 | Test | As strict? | How that was judged |
 |---|---|---|
 | `FuzzReadParcel` | **It was not. Now it is.** | Once any change ended in a short document, every shorter result passed. A parser that then dropped a whole batch passed its seed. Now only the documents after a short one may be missing, and with them put back the bytes must be the same. That parser fails. |
-| `TestSenderOfAChangeThatARecoverySetAsideIsToldSo` | On its answers, yes. **On time, no.** | It fails if the client passes withheld verdicts, or emptied ones. But a replica may now take 15 s over a resent change, where it had 2. That bound was not put back, since it can fail by chance. |
+| `TestSenderOfAChangeThatARecoverySetAsideIsToldSo` | On its answers, yes. **On time, no.** | It fails if the client passes withheld verdicts, or emptied ones. But a replica may now take 15 s over a resent change, where it had 2. That bound was not put back, since it can fail by chance. Instead the first reply must now be firm, and a refusal must be final, which takes no leader. A slow first reply still passes. |
 | The client's stand-ins and early leaving | Yes, and stricter by a retry that is gone | The timers and checks are the same. Five fail if a write is late only after 2.95 s, and two if a read waits 3 s. They passed 20 runs of 20. |
 | The users of `failure` | Yes | By reading. A refusing pipe stands for a closed port, so the system's own refusal is no longer met there. |
 | `TestCallThatHangsOnAnOldRoundIsAbandonedWhenNeeded` | Yes | By reading: the witness still acts before its reply hangs, and the 4 s stand. |

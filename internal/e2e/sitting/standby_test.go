@@ -199,9 +199,18 @@ func (w *waiter) awaitRecord() *trust.Record {
 func TestAWaitingRecoveryDraftsUnderTheRulingAsItIsAmended(t *testing.T) {
 	testenv.Slow(t)
 	s := newTheft(t)
-	amended, ruling := s.rule(), s.Ruling(`{}`)
+	amended, ruling := s.rule(), s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, s.genuine))
 	s.NewAttempt("waiting") // where the amendment has not been tried
-	w := s.startRecovering("--ruling", ruling, "--new-keys", s.TempDir())
+	flags, void := []string{"--ruling", ruling, "--new-keys", s.TempDir()}, fmt.Sprint("void:", s.genuine)
+	w := s.startRecovering(flags...)
+	s.Check(os.Rename(s.Ruling(`{}`), ruling))
+	w.await("--take-back " + void)
+	said := site.Must(io.ReadAll(w.says))
+	if _ = w.cmd.Wait(); w.cmd.ProcessState.ExitCode() != 1 {
+		t.Fatalf("an edit that drops a decision ends it with %v:\n%s", w.cmd.ProcessState, said)
+	}
+
+	w = s.startRecovering(append(flags, "--take-back", void)...)
 	s.Check(os.Rename(amended, ruling))
 	w.signFence()
 	if record := w.awaitRecord(); len(record.Ruling.Stolen) != 1 || len(record.Ruling.Void) != 0 {

@@ -62,24 +62,31 @@ func (g *registry) recoverWithout(changes ...savedChange) string {
 }
 
 // resend submits a change through a new client of one replica, which an earlier attempt left in doubt. Alter, if
-// given, edits the replica's results. The first firm result must settle the change: the call ends if it asks again.
+// given, edits the replica's results. The replica's first reply must be firm, and settle the change: the call ends if it asks again.
 func (g *registry) resend(address string, c savedChange, alter func(*api.Result)) (index uint64, err error) {
 	ctx, cancel := context.WithCancel(g.t.Context())
 	defer cancel()
 	var answered atomic.Bool
 	replica := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	replica.ModifyResponse = func(resp *http.Response) error {
-		if resp.Request.URL.Path != api.PathSubmit || resp.StatusCode != http.StatusOK {
+		if resp.Request.URL.Path != api.PathSubmit {
+			return nil
+		}
+		if resp.StatusCode != http.StatusOK {
+			g.t.Errorf("%s puts a resent change off with status %d", address, resp.StatusCode)
 			return nil
 		}
 		var reply api.SubmitReply
 		if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil {
 			return err
 		}
-		if result := &reply.Results[0]; result.Outcome != api.Unknown && !result.Retry {
-			if answered.Store(true); alter != nil {
-				alter(result)
-			}
+		result := &reply.Results[0]
+		// Only a refusal that needed no leader is final.
+		if result.Retry || result.Outcome != api.Saved && (result.Outcome != api.Refused || !result.Final) {
+			g.t.Errorf("%s does not settle a resent change by itself: %s (%s)", address, result.Outcome, result.Reason)
+		}
+		if answered.Store(true); alter != nil {
+			alter(result)
 		}
 		body, err := json.Marshal(reply)
 		resp.Body = struct {
