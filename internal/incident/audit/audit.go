@@ -126,17 +126,31 @@ func (a *Auditor) Prepare() {
 	}
 }
 
+// settleNewest learns the chain and settles its head. If an epoch opens in between, it does both again.
+// Each further turn needs a record that the trustees signed, so no liar can keep it going.
+func (a *Auditor) settleNewest(ctx context.Context) (*settle.Standing, error) {
+	a.Learn(ctx)
+	for {
+		if err := a.noteTriedRuling(); err != nil {
+			return nil, err
+		}
+		search := a.Search()
+		s, err := search.Settle(ctx, search.AskLive(ctx))
+		if err != nil || s.Refusal == nil || !s.Heard.ClaimsLaterEpoch() {
+			return s, err
+		}
+		if a.Learn(ctx); a.Chain.Current().Number == search.Chain.Current().Number {
+			return s, nil
+		}
+	}
+}
+
 // Run audits the registry as it is now, fencing nobody, and saves the result.
 // If the witnesses settle no head it audits what the sources prove, and the
 // findings hold the refusal that a recovery would meet.
 func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	a.Prepare()
-	a.Learn(ctx)
-	if err := a.noteTriedRuling(); err != nil {
-		return nil, err
-	}
-	search := a.Search()
-	s, err := search.Settle(ctx, search.AskLive(ctx))
+	s, err := a.settleNewest(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -48,6 +48,11 @@ func (h Heard) Unheard(g trust.Group) (names []string) {
 	return names
 }
 
+// ClaimsLaterEpoch reports whether any cosigner is among the silent because it says that a later epoch has opened.
+func (h Heard) ClaimsLaterEpoch() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(h.Silent)), func(why error) bool { return errors.Is(why, gate.ErrLaterEpoch) })
+}
+
 // Statuses asks some cosigners what they hold. Read a tree from a reply only
 // through Status.Last.
 func Statuses(ctx context.Context, client *cosign.Client, chain *trust.Chain, whom []trust.Cosigner) *Poll[gate.Status] {

@@ -72,12 +72,15 @@ func (s *Status) Digest(registry, nonce trust.Hash) trust.Hash {
 	return sha256.Sum256(b)
 }
 
+// ErrLaterEpoch is how Last fails for a cosigner that is beyond the epoch, or says so.
+var ErrLaterEpoch = errors.New("it claims an epoch whose record nobody showed")
+
 // Last returns the last checkpoint that the cosigner holds of e, or the head in
 // e's record if it holds none. It fails unless the log signed that checkpoint, so
 // a lying cosigner cannot make a tree up.
 func (s *Status) Last(e *trust.Epoch) (checkpoint.Tree, error) {
 	if s.Epoch > e.Number {
-		return checkpoint.Tree{}, errors.New("it claims an epoch whose record nobody showed")
+		return checkpoint.Tree{}, ErrLaterEpoch
 	}
 	if s.Epoch < e.Number || len(s.Recent) == 0 {
 		return e.Record.Head, nil
