@@ -348,16 +348,16 @@ func TestAnOrderThatWasSignedInPlaceIsNotSentIfNoRecordCouldFollow(t *testing.T)
 
 	// Once the order is out, no run may say otherwise. This replica's log is never the witnesses'.
 	witnesses[3].Mute(false)
-	fails("is fenced")
+	fails("may have reached the witnesses")
 	witnesses[3].Mute(true)
-	fails("is fenced")
+	fails("may have reached the witnesses")
 
 	// Nor does one more signature make it another order.
 	order.Sign(late)
 	if err := os.WriteFile(job.path(fenceFile), trust.MarshalDraft(order), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	fails("is fenced")
+	fails("may have reached the witnesses")
 }
 
 func TestAChangeoverThatLosesANodeAfterItsFenceIsNotCalledNeedless(t *testing.T) {
@@ -366,7 +366,7 @@ func TestAChangeoverThatLosesANodeAfterItsFenceIsNotCalledNeedless(t *testing.T)
 	job.Edit, job.NewestRules = func(*trust.Config) {}, true
 	fails := func(want string) {
 		t.Helper()
-		if _, err := job.draft(t.Context()); err == nil || !strings.Contains(err.Error(), "is fenced") || !strings.Contains(err.Error(), want) {
+		if _, err := job.draft(t.Context()); err == nil || !strings.Contains(err.Error(), "may have reached the witnesses") || !strings.Contains(err.Error(), want) {
 			t.Fatalf("got %v, want an error about the fence and %q", err, want)
 		}
 	}
