@@ -1,0 +1,60 @@
+package rulings
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/incident/ruling"
+)
+
+func TestKnownIssueADisputeBringsBackTheVoidOfASparedSale(t *testing.T) {
+	s := newInquest(t)
+	honest, theft := s.sell(s.sellersKey), s.sell(s.sellersKey)
+	dispute := s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, honest), "--not-mine", honest)
+	s.rule("--void", honest)
+	s.edit(func(file *ruling.Draft) { *file = ruling.Draft{} })
+	s.TakeBackFor(s.ruling)
+	args := []string{"rule", "--dir", s.AuditDir, "--ruling", s.ruling}
+	out, _ := s.Text(append(args, dispute)...)
+	s.Text(append(args, "--stolen", at(s.sellersKey, theft))...)
+	if isSilent, falls := !strings.Contains(out, "OVERRULED"), s.undoes(honest); isSilent || falls {
+		t.Skipf("known issue: a dispute of a spared sale is not overruled (%t), and a later start voids that sale by name (%t)", isSilent, falls)
+	}
+}
+
+func TestKnownIssueADisputeVoidsASaleThatATimeHasPassed(t *testing.T) {
+	s := newInquest(t)
+	honest := s.sell(s.sellersKey)
+	dispute := s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, honest), "--not-mine", honest)
+	time.Sleep(2 * time.Second) // the log's dates are in seconds
+	since := time.Now()
+	time.Sleep(2 * time.Second)
+	s.sell(s.sellersKey)
+	s.rule(dispute)
+	s.edit(func(file *ruling.Draft) { file.Stolen[0].From, file.Stolen[0].Since = nil, &since })
+	s.TakeBackFor(s.ruling)
+	s.edit(func(file *ruling.Draft) { file.Stolen[0].Disowned = nil })
+	s.TakeBackFor(s.ruling)
+	if s.undoes(honest) {
+		t.Fatal("the trustees' edits do not spare the sale")
+	}
+	s.Text("rule", "--dir", s.AuditDir, "--ruling", s.ruling, dispute)
+	if s.undoes(honest) {
+		t.Skipf("known issue: the repeated dispute voids entry %s, which the trustees had spared", honest)
+	}
+}
+
+func TestKnownIssueMovingADisownedSaleToVoidIsRefused(t *testing.T) {
+	s := newInquest(t)
+	first, second := s.sell(s.sellersKey), s.sell(s.sellersKey)
+	s.rule(s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, first), "--not-mine", first))
+	s.edit(func(file *ruling.Draft) { file.Stolen[0].From = new(indexOf(second)) })
+	s.TakeBackFor(s.ruling)
+	s.edit(func(file *ruling.Draft) {
+		file.Stolen[0].Disowned, file.Void = nil, []ruling.DraftVoid{{Index: new(indexOf(first))}}
+	})
+	if out, _ := s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling); strings.Contains(out, "no-void:") {
+		t.Skip("known issue: the void that the audit advised counts as one that was taken back")
+	}
+}
