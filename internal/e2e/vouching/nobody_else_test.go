@@ -335,7 +335,10 @@ func TestAFalseBaseThatARecoveryLeavesOutDoesNotLiveOnInItsHead(t *testing.T) {
 	if got := vouchesAfter(record, lie.Size); got != "" {
 		t.Errorf("from the base that the record leaves out, the check would sign:\n%s", got)
 	}
-	misled := vouchesAfter(b.redraft(record, func(r *trust.Record) { r.Vouches = []*trust.Vouch{vouch} }), lie.Size)
+	misled := vouchesAfter(b.redraft(record, func(r *trust.Record) {
+		r.Vouches = []*trust.Vouch{vouch}
+		r.Bases = b.Founding.BasesFor(r)
+	}), lie.Size)
 	b.names(lie, findings.FoundStatus, "audit", "--trust", b.Trust, "--dir", dir) // It takes none of those checks' progress.
 	if own := vouchesAfter(record, 0, "--from-start"); misled == "" || own == "" || own == misled {
 		t.Errorf("if the draft stands by the false base, it would sign:\n%s\nand then with --from-start:\n%s", misled, own)
