@@ -6,3 +6,4 @@
 - **Did a fix cause it?** Yes, b0e9f35e. Before it, the dispute is `OVERRULED` (exit 6), and the later start lets X stand.
 - **Idea for a fix.** Record in the retraction whether the entry still fell under the new file. Only then let a dispute note it.
 - **Test.** e2e/rulings `TestKnownIssueADisputeBringsBackTheVoidOfASparedSale`.
+- **So far.** The later start no longer lifts the retraction, so `recover` refuses that ruling, and asks for `--take-back no-void:X`. The dispute is still not shown as `OVERRULED`, and the file still gains the void.

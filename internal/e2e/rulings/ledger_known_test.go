@@ -19,6 +19,7 @@ func TestKnownIssueADisputeBringsBackTheVoidOfASparedSale(t *testing.T) {
 	out, _ := s.Text(append(args, dispute)...)
 	s.Text(append(args, "--stolen", at(s.sellersKey, theft))...)
 	if isSilent, falls := !strings.Contains(out, "OVERRULED"), s.undoes(honest); isSilent || falls {
+		s.wantRecovery(1, "no-void:"+honest, "--ruling", s.ruling)
 		t.Skipf("known issue: a dispute of a spared sale is not overruled (%t), and a later start voids that sale by name (%t)", isSilent, falls)
 	}
 }

@@ -176,8 +176,11 @@ func (g Given) named(last TriedRuling) map[string]bool {
 		for _, r := range last.TakenBack.ReversedBy(g.Amended) {
 			had[r.Name] = true
 		}
+		decided := g.Amended.Decisions()
 		for _, r := range last.TakenBack.ReversedBy(&g.Draft) {
-			named[r.AsDecision().Name] = !had[r.Name]
+			// A later start voids what was disowned. Only a person knows whether that void was taken back to spare the change.
+			isDisputes := r.Void != nil && decided[*r.Void] == findings.Void
+			named[r.AsDecision().Name] = !had[r.Name] && !isDisputes
 		}
 	}
 	return named
