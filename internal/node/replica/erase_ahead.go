@@ -157,9 +157,7 @@ func (e *aheadEraser) erase() (failures error) {
 			erased = append(erased, k)
 		}
 	}
-	documents := e.archive.Documents
-	_ = documents.Withhold(erased...) // There is no room for the list, which holds in memory all the same.
-	if failures = errors.Join(failures, documents.Remove(erased...)); failures == nil {
+	if failures = errors.Join(failures, e.archive.Erasures().EraseAhead(erased)); failures == nil {
 		e.asked = nil
 	}
 	e.dropped.forget(e.edge.Size())

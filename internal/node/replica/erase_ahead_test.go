@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -50,6 +51,16 @@ func TestReplicaThatCannotStoreAnErasureCarriesItOut(t *testing.T) {
 	}
 	if inPack, inRaftLog = followTo(g.save(0, g.sign(erase(erased), testKey("ACME")))); inPack || inRaftLog {
 		t.Errorf("the erased document is in its pack: %t, and in the Raft log: %t", inPack, inRaftLog)
+	}
+
+	// A check of the archive goes by the replica's own state, which lacks the erasure.
+	pass := r.archive.Erasures().Begin(0)
+	source, err := r.archive.Log.Entry(erased.Index)
+	check(t, err)
+	pass.Observe(erased.Index, [][]byte{source})
+	check(t, errors.Join(pass.Finish(), r.archive.SettleErasures(), r.archive.Documents.Put(documents...)))
+	if r.archive.Documents.OnDisk(erased) || b.Command(unstored.command()) == nil {
+		t.Error("a check of the archive let the erased document come back")
 	}
 }
 

@@ -41,6 +41,15 @@ func (r *Reconciler) Settle() error {
 	}
 }
 
+// EraseAhead erases documents for which StandsIn holds. Settle then leaves them listed, though the node's own state has no such erasure.
+func (r *Reconciler) EraseAhead(keys []document.Key) error {
+	r.settling.Lock()
+	defer r.settling.Unlock()
+	g, _ := r.begin()
+	_ = r.withhold(g, keys) // There may be no room for the list, which holds in memory all the same.
+	return r.erase(g, keys)
+}
+
 func (r *Reconciler) decide(g *reading, saved Saved) (d decisions) {
 	logSize := r.config.Log.Size()
 	g.mu.Lock()
