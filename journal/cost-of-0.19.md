@@ -56,5 +56,12 @@ Each has a file among [the bugs](bugs/README.md), under its tester's prefix, whi
 | `members2` | Members' commands, imports and the page | 9 | 2 | 3 |
 | `watch2` | Watches, feeds and dates | 4 | 0 | 2 |
 | `record` | The whole, under faults | 2 | 1 | 0 |
+| `members3` | The second round on members' commands | 6 | 1 | 4 |
+| `nodes3` | Tails that are set aside | 2 | 0 | 2 |
+| `rulings4` | The third round on rulings | 4 | 3 | 3 |
+| `rulings5` | The fourth | 3 | 2 | 2 |
+| `lead` | Earlier releases' scripts, run again | 2 | 0 | 1 |
 
 The finds in rulings did not fall between the first two rounds. Many had been there before, and nearly all had the trustees' keys at hand, so that nobody read a screen.
+
+The last two fixes had no tester: the question before a later start brings a void back, and `EraseAhead`.

@@ -34,6 +34,8 @@ What `"irregular": "void"` undoes is in no file, so the replay notes it, and a k
 
 Two wrong guesses. To mark a theft as postponed whenever any tried ruling began it earlier made a second run of `rule` write another file than the first; a start that its own file already had is now left alone. And a theft that is taken back must take its `"disowned"` entries along, or the repeated dispute voids them by name.
 
+A retracted void bars only a void by name, since a change may also fall with a theft (b0e9f35e). That mended two finds, and caused two. The ledger does not know why a void was taken back, so a later start that would bring one back is refused by `recover`, which asks.
+
 Not guarded: `"genuine"` and `"disowned"` may be deleted from a theft that otherwise stays, and a `--take-back` of only some of one ruling's lost decisions is not remembered.
 
 ## Options that lost

@@ -619,8 +619,10 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [later-erasure-past-a-million-documents](later-erasure-past-a-million-documents.md) | Past a million absent documents, an audit counted an erased one as missing |
 | [later-flood-unchecks-earlier-seals](later-flood-unchecks-earlier-seals.md) | A flood at the end of an epoch leaves unchecked the false seals before it |
 | [later-sale-lends-its-hasty-date](later-sale-lends-its-hasty-date.md) | A later sale's hasty date had an honest sale called lapsed |
+| [lead-connections-earn-a-witnesses-headroom](lead-connections-earn-a-witnesses-headroom.md) | One address's connections earn the headroom that was meant for witnesses (open) |
 | [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
 | [lead-enrolment-above-its-contacts](lead-enrolment-above-its-contacts.md) | The leader saved an enrolment whose threshold nobody could meet |
+| [lead-full-replica-takes-an-erased-document-back](lead-full-replica-takes-an-erased-document-back.md) | A replica with a full disk took an erased document back |
 | [lead-history-misses-a-fork](lead-history-misses-a-fork.md) | `history` took a fork of the same size for a bad proof |
 | [lead-new-registry-loses-its-bases](lead-new-registry-loses-its-bases.md) | A new registry lost its bases at its first recovery if four witnesses were down |
 | [lead-one-bit-in-a-backups-tail-forces-a-cut](lead-one-bit-in-a-backups-tail-forces-a-cut.md) | One flipped bit in a backup's tail forced a cut |
@@ -739,6 +741,12 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [members2-rerun-stays-unknown-after-a-sibling-change](members2-rerun-stays-unknown-after-a-sibling-change.md) | A rerun exited 3 for ever after a change beside it |
 | [members2-sync-publishes-what-reconcile-withdrew](members2-sync-publishes-what-reconcile-withdrew.md) | `record sync` published a value that `reconcile` had withdrawn |
 | [members2-undo-still-misses-an-unknown-change](members2-undo-still-misses-an-unknown-change.md) | Five ways to undo an unknown change said that nothing was there |
+| [members3-bundle-mixes-two-customers](members3-bundle-mixes-two-customers.md) | A bundle in an outage mixes two customers' fields |
+| [members3-bundle-notes-pile-up](members3-bundle-notes-pile-up.md) | Each submission of an unsettled bundle leaves another note |
+| [members3-erase-waits-for-another-contact](members3-erase-waits-for-another-contact.md) | An erasure waits for another contact's details |
+| [members3-parallel-creations-queue](members3-parallel-creations-queue.md) | Parallel creations of different records queue |
+| [members3-rerun-revives-a-withdrawn-sale](members3-rerun-revives-a-withdrawn-sale.md) | A rerun revives a withdrawn sale |
+| [members3-sync-misses-a-bundle-on-its-way](members3-sync-misses-a-bundle-on-its-way.md) | A sync misses a bundle that is on its way |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
 | [merge-drafted-edit-revives-an-assignment](merge-drafted-edit-revives-an-assignment.md) | A drafted edit revived an assignment, and a deletion still stopped other orders |
 | [mirror-disk-holds-the-sale-given-up](mirror-disk-holds-the-sale-given-up.md) | A ruling gave up a saved sale that a mirror's disk held |
@@ -771,6 +779,8 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [nodes2-restarted-old-replica-serves-stolen-keys](nodes2-restarted-old-replica-serves-stolen-keys.md) | An old replica that restarted served stolen keys again |
 | [nodes2-restore-from-a-backup-serves-a-withheld-document](nodes2-restore-from-a-backup-serves-a-withheld-document.md) | A restored replica serves data whose erasure a recovery gave up |
 | [nodes2-rival-record-hides-a-recovery](nodes2-rival-record-hides-a-recovery.md) | A rival record kept an old replica from hearing of a recovery |
+| [nodes3-dead-tail-of-a-later-chunk-blames-a-mirror](nodes3-dead-tail-of-a-later-chunk-blames-a-mirror.md) | After a cut, a tail that was set aside in a later chunk makes an audit blame a sound mirror |
+| [nodes3-set-aside-tail-hides-new-damage](nodes3-set-aside-tail-hides-new-damage.md) | A tail that was set aside hides new damage from `audit --scan` |
 | [note-outlives-a-change-settled-elsewhere](note-outlives-a-change-settled-elsewhere.md) | A command reports its earlier run, which was settled from another memory |
 | [notices-after-a-flood-omit-the-new-theft](notices-after-a-flood-omit-the-new-theft.md) | After a flood, a holder's notice left out the theft |
 | [notices-omit-a-withdrawn-short-name](notices-omit-a-withdrawn-short-name.md) | A recovery's lists left out the short names that it withdrew or restored |
@@ -1032,6 +1042,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [reconcile-takes-an-old-dump](reconcile-takes-an-old-dump.md) | `reconcile` took an old RPSL dump, and brought an ended route back |
 | [reconciled-rows-exported-as-one](reconciled-rows-exported-as-one.md) | After `reconcile`, an export had other rows under an object than the dump |
 | [record-audit-accuses-mirrors-for-ever](record-audit-accuses-mirrors-for-ever.md) | Every audit accused all the mirrors of losing a quarantined entry's document |
+| [record-audit-across-an-opening-blames-witnesses](record-audit-across-an-opening-blames-witnesses.md) | An audit that an epoch's opening overtook said that the witnesses did not answer |
 | [record-before-a-purchase-is-never-revised](record-before-a-purchase-is-never-revised.md) | A resumed `watch` never revises the seller's record from before a purchase |
 | [record-far-mirrors-never-repair](record-far-mirrors-never-repair.md) | Replicas on old disks never caught up from mirrors that took over 500 ms |
 | [record-frozen-mirror-stalls-repair](record-frozen-mirror-stalls-repair.md) | One frozen mirror stopped writes for 30 s for each document of a lost round |
@@ -1254,6 +1265,13 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [rulings3-side-rule-lets-a-dispute-move-a-start-back](rulings3-side-rule-lets-a-dispute-move-a-start-back.md) | A side file let a dispute move a start back |
 | [rulings3-stale-copy-brings-back-a-theft-by-its-older-start](rulings3-stale-copy-brings-back-a-theft-by-its-older-start.md) | A stale copy brought back a theft by its older start |
 | [rulings3-take-back-is-ignored-if-the-file-has-it](rulings3-take-back-is-ignored-if-the-file-has-it.md) | `--take-back` did nothing if the file still had the decision |
+| [rulings4-refused-rerun-leaves-the-old-record-asked](rulings4-refused-rerun-leaves-the-old-record-asked.md) | A rerun of `recover` that is refused for its ruling leaves the old record on the trustees' screens |
+| [rulings4-refused-slip-keeps-the-ruling-from-being-put-back](rulings4-refused-slip-keeps-the-ruling-from-being-put-back.md) | A slip that `recover` refused keeps the ruling from being put back |
+| [rulings4-second-edit-lets-a-dispute-void-a-spared-sale](rulings4-second-edit-lets-a-dispute-void-a-spared-sale.md) | A start that is postponed in two edits lets a repeated dispute void the spared sale |
+| [rulings4-void-that-became-a-theft-bars-the-dispute](rulings4-void-that-became-a-theft-bars-the-dispute.md) | A void that gave way to a theft bars the holder's own dispute |
+| [rulings5-advised-void-is-refused](rulings5-advised-void-is-refused.md) | `recover` refuses the void that the audit advised |
+| [rulings5-dispute-brings-back-a-spared-sales-void](rulings5-dispute-brings-back-a-spared-sales-void.md) | A dispute brings back the void of a sale that the trustees spared |
+| [rulings5-dispute-voids-a-sale-that-a-time-passed](rulings5-dispute-voids-a-sale-that-a-time-passed.md) | A dispute voids a spared sale if the start was postponed to a time |
 | [runbook-documents-at-an-old-replicas-url-are-not-handed-on](runbook-documents-at-an-old-replicas-url-are-not-handed-on.md) | Documents that only an old replica served reached no new node |
 | [runbook-interrupted-recovery-drops-late-documents](runbook-interrupted-recovery-drops-late-documents.md) | An interrupted recovery counted a late backup's documents, and handed none on |
 | [runbook-late-source-hides-entries-that-no-node-has](runbook-late-source-hides-entries-that-no-node-has.md) | A late backup hid that no node had some entries |
@@ -1482,6 +1500,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [test-of-a-late-request-raced](test-of-a-late-request-raced.md) | A test of late requests failed now and then, on a right answer |
 | [test-of-wide-changes-allocates-near-its-limit](test-of-wide-changes-allocates-near-its-limit.md) | A test's limit on allocation lay within its noise |
 | [test-offer-ends-before-it-is-sealed](test-offer-ends-before-it-is-sealed.md) | A test's two seconds for a round ran while it was being sealed |
+| [test-old-replica-hears-of-the-recovery](test-old-replica-hears-of-the-recovery.md) | Two tests of unread documents raced the old replica's news of the recovery |
 | [test-rounds-reach-a-chance-quorum](test-rounds-reach-a-chance-quorum.md) | A test's round reached only a quorum that chance picked |
 | [test-witness-left-in-the-old-epoch](test-witness-left-in-the-old-epoch.md) | A monitor's test failed under load, since a witness lacked the new epoch |
 | [thaw-old-answers-while-writes-are-stopped](thaw-old-answers-while-writes-are-stopped.md) | While writes were stopped, a thawed replica still answered from before its freeze |

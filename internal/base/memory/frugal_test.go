@@ -49,6 +49,13 @@ func TestManyStacksEarnHeadroomUpToTheSameLimit(t *testing.T) {
 	}
 }
 
+func TestKnownIssueOneAddressesConnectionsEarnAsMuchHeadroomAsAThousandWitnesses(t *testing.T) {
+	const live, stacksOfAThousandCalls = 256 << 20, 16 << 20
+	if percent := servingPace(live, stacksOfAThousandCalls); percent > 100 {
+		t.Skipf("known issue: while anyone holds a thousand connections, the heap may grow by %d%% between collections", percent)
+	}
+}
+
 func TestFrugalLastsUntilTheLastCallEnds(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(77))
 	first, second := hold(&pacing.frugal), hold(&pacing.frugal)
