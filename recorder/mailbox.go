@@ -35,6 +35,7 @@ type meeting struct {
 type minutes struct {
 	Epoch    uint64 // which it closes
 	Opened   bool   // the commander succeeded in time
+	GivenUp  int64  // if not, when the recorder took over with the trustees' keys
 	Acts     []act
 	Partings []parting
 }
@@ -69,14 +70,30 @@ func (m *minutes) agreed(statement string, by int64) (names []string) {
 	return names
 }
 
-// wordsRead lists what the commander has read out, each time that it differed.
-func (m *minutes) wordsRead() (list []string) {
+// wordsRead lists what the commander had read out by a time, each time that it differed.
+func (m *minutes) wordsRead(by int64) (list []string) {
 	for _, a := range m.Acts {
-		if a.What == "reads" {
+		if a.What == "reads" && a.Time <= by {
 			list = append(list, a.Text)
 		}
 	}
 	return slices.Compact(list)
+}
+
+// hadAChoice reports whether the commander had by then read out two drafts of one statement.
+// A record can be drafted only after a quorum's yes to a fence, so what is new after that is a record.
+func (m *minutes) hadAChoice(by int64) bool {
+	var fences, records []string
+	for _, a := range m.Acts {
+		switch {
+		case a.What != "reads" || a.Time > by || slices.Contains(fences, a.Text) || slices.Contains(records, a.Text):
+		case len(m.agreed("fence", a.Time)) < 3:
+			fences = append(fences, a.Text)
+		default:
+			records = append(records, a.Text)
+		}
+	}
+	return len(fences) > 1 || len(records) > 1
 }
 
 // lookForSignature minutes a trustee's signed file.
@@ -102,7 +119,7 @@ func (m *meeting) yeses(statement string) int {
 func (m *meeting) hears(ctx context.Context, words string) bool {
 	for start := time.Now(); ctx.Err() == nil && time.Since(start) < repairTime; wait(.1) {
 		m.mu.Lock()
-		heard := slices.Contains(m.wordsRead(), words)
+		heard := slices.Contains(m.wordsRead(now()), words)
 		if m.mu.Unlock(); heard {
 			return true
 		}
@@ -128,10 +145,10 @@ func (m *meeting) attend(ctx context.Context, name string, agrees bool) *attende
 			m.minute(name, "doubts", "", line)
 		}
 		if strings.HasPrefix(line, "Type the words") {
+			wait(1) // The commander's line may come just after its letter.
 			m.minute(name, "asks which", "", line)
-			wait(1)
 			m.mu.Lock()
-			read := append([]string{""}, m.wordsRead()...)
+			read := append([]string{""}, m.wordsRead(now())...)
 			m.mu.Unlock()
 			fmt.Fprintln(keyboard, read[len(read)-1])
 		}
@@ -206,6 +223,7 @@ func (e *epochChange) meet() *meeting {
 		if time.Since(start) > meetingTime {
 			hangUp()
 			<-commander.ended
+			m.GivenUp = now()
 			break
 		}
 		if commander.hasEnded() {
@@ -262,10 +280,10 @@ func (c *checker) checkMeeting(m *minutes) {
 	next := c.chain.Epoch(m.Epoch + 1)
 	for _, a := range m.Acts {
 		switch {
-		case a.What == "doubts", a.What == "asks which" && len(m.wordsRead()) <= 2: // With one fence and one record, there is no choice.
+		case a.What == "doubts", a.What == "asks which" && !m.hadAChoice(a.Time):
 			c.violate("Signing", "true-draft-doubted", "%s: %s", a.Who, a.Text)
-		case a.What == "asks" && !slices.Contains(m.wordsRead(), a.Text):
-			c.violate("Signing", "other-words", "%s is asked to sign the %s %q, which the commander never read", a.Who, a.Statement, a.Text)
+		case a.What == "asks" && !slices.Contains(m.wordsRead(a.Time), a.Text):
+			c.violate("Signing", "other-words", "%s is asked to sign the %s %q, which the commander did not read within a minute", a.Who, a.Statement, a.Text)
 		case a.What == "has signed" && !slices.Contains(m.agreed(a.Statement, a.Time), a.Who):
 			c.violate("Signing", "signed-unasked", "%s has signed the %s at %s, with no yes", a.Who, a.Statement, clock(a.Time))
 		// Only an upkeep that needs every mirror may refuse, and only before its fence.
@@ -273,17 +291,30 @@ func (c *checker) checkMeeting(m *minutes) {
 			c.violate("Progress", "commander-gives-up", "%s", a.Text)
 		}
 	}
-	if !m.Opened || next == nil {
-		c.violate("Progress", "mailbox-stalls", "%v said yes to the fence, and %v to the record", m.agreed("fence", math.MaxInt64), m.agreed("record", math.MaxInt64))
-		return // The recorder then signed with the trustees' keys.
-	}
 	for _, s := range c.Stands {
+		if m.GivenUp != 0 && s.Seen > m.GivenUp {
+			continue
+		}
 		if s.Epoch == m.Epoch && s.Fenced && len(m.agreed("fence", s.Seen)) < 3 || s.Epoch > m.Epoch && len(m.agreed("record", s.Seen)) < 3 {
 			c.violate("Signing", "done-without-a-quorum", "%s is in epoch %d at %s, fenced %v", s.Name, s.Epoch, clock(s.Seen), s.Fenced)
 		}
 	}
+	for _, p := range m.Partings {
+		switch {
+		case p.Ended && p.Status != 0:
+			c.violate("Progress", "attend-fails", "%s: status %d: %s", p.Name, p.Status, p.Out)
+		case !p.Ended && !p.Late:
+			c.violate("Progress", "attend-stays", "%s is still running a minute after the epoch opened", p.Name)
+		case p.Ended && p.Epoch <= m.Epoch:
+			c.violate("Signing", "trust-file-stays-old", "%s has epoch %d", p.Name, p.Epoch)
+		}
+	}
+	if !m.Opened || next == nil {
+		c.violate("Progress", "mailbox-stalls", "%v said yes to the fence, and %v to the record", m.agreed("fence", math.MaxInt64), m.agreed("record", math.MaxInt64))
+		return // The recorder then signed with the trustees' keys.
+	}
 	for statement, signatures := range map[string]trust.Approvals{"fence": next.Record.Fence.Signatures, "record": next.Record.Signatures} {
-		common := m.wordsRead() // to which every signer said yes
+		common := m.wordsRead(math.MaxInt64) // to which every signer said yes
 		for _, t := range c.chain.Epoch(m.Epoch).Config.Trustees {
 			if !slices.ContainsFunc(signatures, func(a trust.Approval) bool { return a.Key == t.Key }) {
 				continue
@@ -299,16 +330,6 @@ func (c *checker) checkMeeting(m *minutes) {
 		}
 		if len(common) == 0 {
 			c.violate("Signing", "signed-other-words", "the signers of epoch %d's %s did not all say yes to the same words", next.Number, statement)
-		}
-	}
-	for _, p := range m.Partings {
-		switch {
-		case p.Ended && p.Status != 0:
-			c.violate("Progress", "attend-fails", "%s: status %d: %s", p.Name, p.Status, p.Out)
-		case !p.Ended && !p.Late:
-			c.violate("Progress", "attend-stays", "%s is still running a minute after the epoch opened", p.Name)
-		case p.Ended && p.Epoch <= m.Epoch:
-			c.violate("Signing", "trust-file-stays-old", "%s has epoch %d", p.Name, p.Epoch)
 		}
 	}
 }

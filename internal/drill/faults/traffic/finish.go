@@ -68,12 +68,15 @@ func (l *Load) Finish(ctx context.Context, documentKey *sig.PrivateKey, liars ..
 	chain := c.Chain()
 	l.recorder.With(func(r *promises.Record) { r.Epochs = chain.Records(1) })
 	l.readWitnesses(ctx, patience, chain, head.Number, liars)
-	var readers errgroup.Group
-	readers.SetLimit(int(max(1, entriesAtOnce/head.Tree.Size)))
+	var readers sync.WaitGroup
+	places := make(chan struct{}, max(1, entriesAtOnce/head.Tree.Size))
 	read := func(url string, documents documentSource) {
-		readers.Go(func() error {
-			l.readCopy(ctx, patience, url, head.Tree.Size, failures[url], documents)
-			return nil
+		readers.Go(func() {
+			// A node that waits for a place must not gain that time to catch up.
+			behind := awaitLog(ctx, patience, url, head.Tree.Size)
+			places <- struct{}{}
+			defer func() { <-places }()
+			l.readCopy(ctx, patience, url, head.Tree.Size, errors.Join(failures[url], behind), documents)
 		})
 	}
 	for _, replica := range last.options.Replicas {
@@ -85,7 +88,7 @@ func (l *Load) Finish(ctx context.Context, documentKey *sig.PrivateKey, liars ..
 	for _, mirror := range chain.Current().Config.Mirrors.Members {
 		read(mirror.URL, mirrorDocuments(ctx, mirror.URL, documentKey))
 	}
-	_ = readers.Wait() // Each records its own failure.
+	readers.Wait()
 	return ctx.Err()
 }
 
@@ -250,4 +253,18 @@ func (l *Load) readWitnesses(ctx context.Context, patience time.Duration, chain 
 			}
 		})
 	}
+}
+
+// awaitLog waits until a node serves an entry of each chunk of the log, the last entry among them.
+func awaitLog(ctx context.Context, patience time.Duration, url string, size uint64) error {
+	end := size
+	return persist(ctx, patience, func() error {
+		source := tiles.NewClient(ctx, url+"/log", web)
+		for ; end > 0; end -= min(end, segment.ChunkSize) {
+			if _, err := source.Read(end-1, 1, new(segment.Buffer)); err != nil {
+				return fmt.Errorf("reading entry %d: %w", end-1, err)
+			}
+		}
+		return nil
+	})
 }
