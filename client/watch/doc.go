@@ -51,8 +51,8 @@
 //
 // # A holder's past
 //
-// A first watch lists your contacts, routes, providers and reverse delegations on standard error (`believes` and
-// `in_force` under `--json`). The last three are on the registry's word, and `--from 0` proves them.
+// A first watch lists your contacts, routes, providers, AS sets and reverse delegations on standard error (`believes` and
+// `in_force` under `--json`). All but the contacts are on the registry's word, and `--from 0` proves them.
 //
 // A first watch, `--relist` and `--from 0` take your past from the newest base (docs/spec/bases.md) that a quorum
 // of trustees vouched for, and name them on standard error (`base` under `--json`). The base counts the entries

@@ -3,15 +3,19 @@ package watch
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 )
 
 func TestAFirstWatchCountsNoPlantedKey(t *testing.T) {
@@ -149,5 +153,25 @@ func TestAFirstWatchShowsTheRoutesInForce(t *testing.T) {
 	s.startAfresh()
 	if s.events(); len(shown) != 1 || !strings.Contains(shown[0], "AS64666") {
 		t.Errorf("two runs show %q", shown)
+	}
+}
+
+func TestAFirstWatchShowsTheSetsInForce(t *testing.T) {
+	s := newSceneOn(t, servertest.NewUnder(t, rules.SetsVersion), new(mirror))
+	s.Do(&entry.AddNumbers{Range: servertest.Range("AS64496-AS64511")}, "registrar")
+	s.Do(&entry.Transfer{From: entry.Pool, To: s.alice, Range: servertest.Range("AS64496-AS64499")}, "ALICE", "registrar")
+	s.Member("NEIGHBOUR", "AS64500")
+	s.ChangeSet("NEIGHBOUR", rules.SetAdd, "AS64500:AS-OTHER", "AS1")
+	var want []string
+	for i := range 2*state.DefaultLimit + 1 {
+		name := fmt.Sprintf("AS64497:AS-%04d", i)
+		s.ChangeSet("ALICE", rules.SetAdd, name, "AS1", "AS64666")
+		want = append(want, routes.Set{Name: name, Members: []string{"AS1", "AS64666"}}.String())
+	}
+	var shown []string
+	s.options.InForce = func(_ entry.HolderID, lines []string) { shown = append(shown, lines...) }
+	s.startAfresh()
+	if s.events(); !slices.Equal(shown, want) {
+		t.Errorf("two runs show %d sets, want %d: %q", len(shown), len(want), shown)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/client/watch/internal/feed"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
@@ -198,6 +199,10 @@ func (s *starter) listRecords(ctx context.Context, f *filter.Filter) {
 	if err == nil {
 		records, err = s.client.Records(ctx, held...)
 	}
+	var sets []routes.Set
+	if err == nil && s.options.InForce != nil {
+		sets, err = setsOf(ctx, s.client, held)
+	}
 	if err != nil {
 		s.options.Trouble(fmt.Errorf("the records of holder %s cannot be listed, so until the next run its routes are not shown, and more changes to its assignments may be marked: %w", f.Holder.Short(), err))
 		return
@@ -211,7 +216,7 @@ func (s *starter) listRecords(ctx context.Context, f *filter.Filter) {
 	if s.options.InForce == nil {
 		return
 	}
-	var lines []string
+	lines := routes.Data{Sets: sets}.Lines()
 	for _, d := range inforce.Among(records, f.Holder, func(r number.Range) bool { return len(filter.Numbers(held).Lacks(r)) == 0 }) {
 		lines = append(lines, d.Lines()...)
 	}

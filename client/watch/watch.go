@@ -65,7 +65,7 @@ type Options struct {
 	TLS  *tls.Config
 	// Believes, if set, is shown the contacts that are taken on the registry's word, before any event.
 	Believes func(*state.Holder)
-	// InForce, if set, is shown a holder's routes, providers and reverse delegations, one in each line, when a watch takes the
+	// InForce, if set, is shown a holder's routes, providers, AS sets and reverse delegations, one in each line, when a watch takes the
 	// registry's word for its records, as a first one does. No event tells of those that are older than the watch.
 	InForce func(holder entry.HolderID, lines []string)
 	// Save, if set, is given the positions at the start, soon after events have been reported, and

@@ -200,12 +200,12 @@ func printInForce(cmd *cobra.Command, holder entry.HolderID, lines []string) {
 		return
 	}
 	if len(lines) > 0 {
-		fmt.Fprintf(w, "The registry says that holder %s has these routes and delegations in force. Check that each is yours:\n", holder.Short())
+		fmt.Fprintf(w, "The registry says that holder %s has these routes, sets and delegations in force. Check that each is yours:\n", holder.Short())
 	}
 	for _, line := range lines {
 		fmt.Fprintln(w, "  -", output.Printable(line))
 	}
-	fmt.Fprintf(w, "For every earlier change, those to AS sets too, run: cadastre watch %s --from 0 --once\n", holder)
+	fmt.Fprintf(w, "For every earlier change, run: cadastre watch %s --from 0 --once\n", holder)
 }
 
 // printBelieved shows what an intruder may have written before the watch began. It is no event, so it goes to standard error.
