@@ -130,6 +130,8 @@ func (b *backend) Status() api.Status {
 		}
 	case b.upstreams.areBehind(), b.upstreams.mayGoBack():
 		status.Problem = "the witnesses have signed later rounds than any upstream shows"
+	case b.upstreams.awaitsProof():
+		status.Problem = "it has no record of what it served before, and answers once a quorum of witnesses, or every mirror, shows that its upstreams are current"
 	case b.isQuiet():
 		status.Problem = "no upstream shows a fresh checkpoint"
 	case !b.near.Load():

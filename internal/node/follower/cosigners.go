@@ -23,6 +23,9 @@ const mirrorsPatience = 3 * time.Second
 
 // keepSurveying learns of a fence, of later rounds, and of a later epoch whose nodes may all be new. The upstreams may hide each.
 func (u *upstreams) keepSurveying(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() { u.keepAskingOthers(ctx) })
 	for u.survey(ctx); sleep.For(ctx, surveyEvery/20); {
 		if u.mayBeOld() || u.mayGoBack() {
 			u.survey(ctx)
@@ -127,6 +130,7 @@ func (u *upstreams) noteCurrent() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.isStarting = false
+	u.others.any = u.others.any || u.best.isFresh()
 }
 
 // mayGoBack reports whether an earlier run may have served a later checkpoint than its floor, and than any upstream has shown.
@@ -193,9 +197,9 @@ func (u *upstreams) areBehind() bool {
 func (u *upstreams) seemCurrent() bool {
 	u.mu.Lock()
 	// At a start, even a fresh checkpoint may be behind the last that was served, so the witnesses get their chance.
-	checked := u.surveyed || u.best.isFresh() && (!u.isStarting || time.Since(u.started) > mirrorsPatience)
+	checked := u.surveyed || u.othersVouch() || u.best.isFresh() && (!u.isStarting || time.Since(u.started) > mirrorsPatience)
 	u.mu.Unlock()
-	return checked && !u.areBehind() && !u.mayGoBack()
+	return checked && !u.awaitsProof() && !u.areBehind() && !u.mayGoBack()
 }
 
 // lastPossible returns a checkpoint that no saved one passes, by a complete survey. It leaves out the witnesses that are furthest
@@ -224,15 +228,23 @@ func (u *upstreams) noteWitnessed(newest checkpoint.Number, asked time.Time) {
 const cutOffAfter = 10 * time.Second
 
 // areCutOff reports whether nothing recent shows that the upstreams' newest checkpoint is the registry's: neither
-// its cosignatures, nor a quorum of witnesses. The witnesses tell a registry whose writes have stopped from a lost link.
+// its cosignatures, nor the cosigners. Those tell a registry whose writes have stopped from a lost link.
 func (u *upstreams) areCutOff() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if !u.best.number.Less(u.witnessed) {
-		u.caughtUpAt = u.witnessedAt
+		u.caughtUpAt = later(u.caughtUpAt, u.witnessedAt)
 	}
+	u.caughtUpAt = later(u.caughtUpAt, u.mirrorsVouchAt())
 	// The wall clock goes on while the machine is suspended.
 	return time.Since(u.best.time).Abs() > cutOffAfter && time.Since(u.caughtUpAt.Round(0)).Abs() > cutOffAfter
+}
+
+func later(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return b
+	}
+	return a
 }
 
 // fenceOf returns the trustees' order that closed an epoch, if one is known.

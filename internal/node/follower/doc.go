@@ -10,9 +10,13 @@
 // It answers reads, and `GET /healthz` gives 200, only while it is less than 5 seconds behind its upstreams. After
 // a start, or a pause of 5 seconds, it waits until one of them shows a checkpoint that the witnesses have not
 // passed by two rounds, and until it has reached the last that it served. Its directory may be new or old, so after
-// a start it also waits for the witnesses' last round, or for the mirrors to rule that out. If it loses its upstreams later, it
-// answers on, with a `problem` in `/v1/status`, since each answer names its checkpoint. Filters name none, so they
-// stop after 10 seconds, unless the witnesses show that there is no later round.
+// a start it also waits for the witnesses' last round, or for the mirrors to rule that out. Silent witnesses get 15
+// seconds, or 3 if every mirror or a majority of the replicas shows nothing later. With a new directory only the
+// cosigners' word will do. If it hears none of them, it gives proven answers, and no RDAP or WHOIS.
+//
+// If it loses its upstreams later, it answers on, with a `problem` in `/v1/status`, since each answer names its
+// checkpoint. Filters name none, so they stop after 10 seconds, unless the witnesses, or every mirror, show that there
+// is no later round.
 //
 // It leaves an upstream that lies, hangs or trails, and follows upkeeps and recoveries by itself. Fed by mirrors
 // alone, it lags by some seconds. In a fenced epoch it takes the last round from the cosigners.

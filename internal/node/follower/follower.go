@@ -77,6 +77,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 
 	gauges := newMetrics(readers)
 	cfg.Server.Logger, cfg.Server.Index, cfg.Server.Metrics = cfg.Logger, index, gauges
+	cfg.Server.Alone = up.isAlone
 	srv := server.NewReadOnly(readers, cfg.Server)
 	srv.HandleArchive(a.Dir, a.HandlerAt(func(sig.PublicKey) bool { return false }, readers.checkpoint))
 	srv.HandleDisk(certificates.Path, certificates.Handler(a.Dir, a.Chain))

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/sleep"
@@ -41,6 +43,11 @@ type outage struct {
 	// mirrors is the delay of each, and mirrored the size that it has cosigned.
 	mirrors  time.Duration
 	mirrored uint64
+	// lastMirror, unless zero, is the delay of the third, and liar the size that the others claim.
+	lastMirror time.Duration
+	liar       uint64
+	// replicas is how many of the record's three serve, if the follower is fed by them.
+	replicas int
 	// floor is the size that the follower's directory shows it served.
 	floor uint64
 }
@@ -58,6 +65,14 @@ func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
 	if isMirror {
 		delay = o.mirrors
 	}
+	isLast := isMirror && host == epoch.Config.Mirrors.Members[2].Name
+	if isLast {
+		delay = cmp.Or(o.lastMirror, delay)
+	}
+	replica := slices.Index(replicaURLs, "test://"+host)
+	if replica >= 0 {
+		delay = 0
+	}
 	if delay == refuses {
 		return nil, syscall.ECONNREFUSED
 	}
@@ -68,6 +83,8 @@ func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
 	switch q.URL.Path {
 	case "/log/checkpoint":
 		body = trusttest.Cosign(trusttest.Sign(epoch, checkpoint.Tree{Size: 10}), time.Now().Add(-time.Hour), epoch.Config.Cosigners()...).Bytes()
+	case api.PathStatus:
+		body, _ = json.Marshal(api.Status{Serving: replica < o.replicas, Checkpoint: checkpoint.Number{Epoch: 1, Size: 10}})
 	case "/status":
 		status := gate.Status{Epoch: 1, Ready: true}
 		sizes := o.cosigned
@@ -75,6 +92,9 @@ func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
 			sizes = append(slices.Clone(sizes), 11)
 		}
 		if isMirror {
+			sizes = []uint64{cmp.Or(o.liar, o.mirrored)}
+		}
+		if isLast {
 			sizes = []uint64{o.mirrored}
 		}
 		for _, size := range sizes {
@@ -90,11 +110,14 @@ func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body))}, nil
 }
 
+// No real client knows their scheme, so no call leaves the test.
+var replicaURLs = []string{"test://r0", "test://r1", "test://r2"}
+
 func outageChain(t *testing.T) *trust.Chain { return outageChainWith(t, 0) }
 
 func outageChainWith(t *testing.T, mirrors int) *trust.Chain {
 	chain := trusttest.Found(t, trusttest.Founding(4, 3, mirrors))
-	addresses := trust.Addresses{Cosigners: map[string]string{}}
+	addresses := trust.Addresses{Cosigners: map[string]string{}, Replicas: replicaURLs}
 	for _, w := range chain.Current().Config.Cosigners() {
 		addresses.Cosigners[w.Name] = "http://" + w.Name
 	}
@@ -108,6 +131,9 @@ func startUpstreams(t *testing.T, chain *trust.Chain, network http.RoundTripper)
 func restartUpstreams(t *testing.T, chain *trust.Chain, network http.RoundTripper, floor checkpoint.Number) *upstreams {
 	web := &http.Client{Transport: network}
 	cfg := Config{Trust: chain, From: []string{"http://stale", "http://other"}, Logger: slog.New(slog.DiscardHandler)}
+	if o, ok := network.(outage); ok && o.replicas > 0 {
+		cfg.From = nil
+	}
 	u := newUpstreams(cfg, chain, web, cosign.NewClientOver(web))
 	u.isStarting, u.floor = true, floor
 	go u.keepPolling(t.Context())
@@ -225,32 +251,20 @@ func TestAFollowerWithANewOrOldDirectoryDoesNotPassOverTheWitnessesLastRound(t *
 		outage
 		answers bool
 	}{
-		"the mirrors are down":        {outage{cosigned: ahead, mirrors: refuses}, false},
-		"the mirrors hang":            {outage{cosigned: ahead, mirrors: hangs}, false},
-		"the mirrors cosigned it":     {outage{cosigned: ahead, mirrored: 11}, false},
-		"the mirrors lack it":         {outage{cosigned: ahead, mirrored: 10}, true},
-		"there is no later round":     {outage{cosigned: []uint64{9, 10}, mirrors: refuses}, true},
-		"its directory is old":        {outage{cosigned: ahead, mirrors: refuses, floor: 5}, false},
-		"it served that round itself": {outage{cosigned: ahead, mirrors: refuses, floor: 11}, true},
-		"it served one round of two":  {outage{cosigned: []uint64{10, 11, 12}, mirrors: refuses, floor: 11}, false},
-		"it served three more rounds": {outage{cosigned: []uint64{11, 12, 13}, mirrors: refuses, floor: 13}, true},
+		"the mirrors are down":             {outage{cosigned: ahead, mirrors: refuses}, false},
+		"the mirrors hang":                 {outage{cosigned: ahead, mirrors: hangs}, false},
+		"the mirrors cosigned it":          {outage{cosigned: ahead, mirrored: 11}, false},
+		"the mirrors lack it":              {outage{cosigned: ahead, mirrored: 10}, true},
+		"its directory may be a round old": {outage{cosigned: ahead, mirrors: refuses, floor: 10}, false},
+		"there is no later round":          {outage{cosigned: []uint64{9, 10}, mirrors: refuses}, true},
+		"its directory is old":             {outage{cosigned: ahead, mirrors: refuses, floor: 5}, false},
+		"it served that round itself":      {outage{cosigned: ahead, mirrors: refuses, floor: 11}, true},
+		"it served one round of two":       {outage{cosigned: []uint64{10, 11, 12}, mirrors: refuses, floor: 11}, false},
+		"it served three more rounds":      {outage{cosigned: []uint64{11, 12, 13}, mirrors: refuses, floor: 13}, true},
 	} {
 		if answers := c.answersAtStart(t); answers != c.answers {
 			t.Errorf("%s: it answers: %v", name, answers)
 		}
-	}
-}
-
-func TestKnownIssueAFollowerWithoutItsFloorWaitsForTheWitnesses(t *testing.T) {
-	if (outage{cosigned: []uint64{10, 11}, witnesses: refuses, mirrors: refuses}).answersAtStart(t) {
-		t.Skipf("known issue: with no quorum of witnesses in reach, a follower whose directory is new, old or was full can answer behind what it served before")
-	}
-}
-
-// A directory that was restored from just before that round looks the same, and must wait.
-func TestKnownIssueAFollowerWithASoundDirectoryAnswersAfterAKillInMidRound(t *testing.T) {
-	if !(outage{cosigned: []uint64{10, 11}, mirrors: refuses, floor: 10}).answersAtStart(t) {
-		t.Skipf("known issue: while the mirrors are down, a follower that restarts waits for a last round that only the witnesses have")
 	}
 }
 

@@ -107,6 +107,7 @@ type upstreams struct {
 	witnessedAt time.Time
 	// caughtUpAt is the last witnessedAt whose checkpoint the upstreams have shown too.
 	caughtUpAt time.Time
+	others     secondOpinions
 	// improved is closed when best changes.
 	improved   chan struct{}
 	improvedAt time.Time
@@ -197,7 +198,7 @@ func (u *upstreams) heardEnough() bool {
 	defer u.mu.Unlock()
 	waited := time.Since(u.started)
 	confirmed := u.best.note != nil && u.best.number.Epoch == u.openEpoch && !u.best.number.Less(u.saved)
-	return u.best.isFresh() && waited > pollEvery || confirmed && waited > mirrorsPatience ||
+	return u.best.isFresh() && waited > pollEvery || confirmed && waited > mirrorsPatience || u.othersVouch() ||
 		!slices.ContainsFunc(urls, func(url string) bool { return !u.polled[url] })
 }
 

@@ -62,7 +62,7 @@ func (s *Server) read(c net.Conn, request string, long bool, write func(*reading
 	}
 	v, err := s.Current()
 	if err == nil && s.alone != nil && s.alone() {
-		err = failure(api.CodeBehind, "this replica has reached no other node since it started, so its data may be old; ask another")
+		err = failure(api.CodeBehind, "this node has reached no other node that can vouch for it since it started, so its data may be old; ask another")
 	}
 	if err != nil {
 		return s.public(request, err)
