@@ -80,3 +80,8 @@ Latency counts from the planned time, so the 1% of lookups that waited may be th
 - A node that started from a recovery's seed [kept files of its sources open](bugs/complete-archive-keeps-its-sources-open.md), which is now fixed.
 - The monitor still held 197 MB of its first audit's stored state after 30 minutes. That did not grow either.
 - Not run: 4 million records, real disks, an idle cluster, RDAP, WHOIS and feeds under load, and anything that happens daily.
+
+## The whole hour, at full size
+
+The question, written before the run: does 0.19.0 hold 150,000 lookups and 2,000 updates a second for an hour on 4 million records, through faults, sittings and a recovery, and does only the log grow?
+The shared 32 cores cannot say, since the load alone needs 13 of them. One borrowed machine of 32 cores is the least that can.

@@ -98,14 +98,20 @@ type run struct {
 	lookups, updates, saves, refusals, lags histogram
 	answered, proofBytes, unknown           atomic.Int64
 
-	// slowest has the worst lookup planned in each second since began.
-	slowest []atomic.Uint64
+	seconds []second // since began
 	began   time.Time
 
 	mu      sync.Mutex
 	wrong   int
 	samples []string
 	reasons map[string]int
+}
+
+// A second is what became of the requests that were planned in it.
+type second struct{ slowestLookup, slowestUpdate, failedLookups, unsavedUpdates atomic.Uint64 }
+
+func (r *run) secondOf(planned time.Time) *second {
+	return &r.seconds[planned.Sub(r.began)/time.Second]
 }
 
 // Run loads the registry behind c. Refusals and wrong answers are in the
@@ -128,7 +134,7 @@ func Run(ctx context.Context, c *client.Client, options Options) (*Result, error
 	}
 	r.Log.Printf("Sending %d lookups and %d updates a second for %s.", r.Lookups, r.Updates, r.Duration)
 	r.began = start
-	r.slowest = make([]atomic.Uint64, r.Duration/time.Second+1)
+	r.seconds = make([]second, r.Duration/time.Second+1)
 	reads := newSchedule(start, r.Duration, r.Lookups, r.BulkLookups)
 	writes := newSchedule(start, r.Duration, r.Updates, r.BulkUpdates)
 	var wg sync.WaitGroup

@@ -46,6 +46,7 @@ func (r *run) newReader() sender {
 			r.proofBytes.Add(int64(bytes))
 		} else {
 			took = max(took, r.Timeout)
+			r.secondOf(planned).failedLookups.Add(uint64(len(queries)))
 			if errors.Is(err, trie.ErrProof) || isFork(err) {
 				r.fault(questions[0], err)
 			} else {
@@ -53,7 +54,7 @@ func (r *run) newReader() sender {
 			}
 		}
 		r.lookups.add(took, len(queries))
-		raise(&r.slowest[planned.Sub(r.began)/time.Second], uint64(took.Milliseconds()))
+		raise(&r.secondOf(planned).slowestLookup, uint64(took.Milliseconds()))
 	}
 }
 

@@ -25,8 +25,9 @@ type Result struct {
 	LookupP999        float64 `json:"lookup_p999_ms"`
 	LookupMax         float64 `json:"lookup_max_ms"`
 	BytesPerAnswer    int64   `json:"bytes_per_answer"`
-	// LookupMaxBySecond shows when the slow lookups were.
-	LookupMaxBySecond []uint64 `json:"lookup_max_ms_by_second"`
+	// These show when the slow and the failed lookups were planned.
+	LookupMaxBySecond     []uint64 `json:"lookup_max_ms_by_second"`
+	LookupsFailedBySecond []uint64 `json:"lookups_failed_by_second"`
 
 	UpdatesPerRequest int     `json:"updates_per_request"`
 	UpdatesPerSecond  float64 `json:"updates_per_s"`
@@ -40,6 +41,9 @@ type Result struct {
 	SavedP99          float64 `json:"saved_p99_ms"`
 	RefusalP50        float64 `json:"refusal_p50_ms"`
 	RefusalP99        float64 `json:"refusal_p99_ms"`
+	// These show the same of updates. The unsaved were refused, or are unknown.
+	UpdateMaxBySecond      []uint64 `json:"update_max_ms_by_second"`
+	UpdatesUnsavedBySecond []uint64 `json:"updates_unsaved_by_second"`
 
 	// A follower's lag is the time from the first replica's serving a checkpoint to its own.
 	FollowerLagP50 float64 `json:"follower_lag_p50_ms,omitempty"`
@@ -98,8 +102,12 @@ func (r *run) result(reads, writes *schedule, usage []Usage) *Result {
 		Causes:       r.reasons,
 		Cores:        map[string]float64{},
 	}
-	for i := range r.slowest[:(r.Duration+time.Second-1)/time.Second] {
-		result.LookupMaxBySecond = append(result.LookupMaxBySecond, r.slowest[i].Load())
+	for i := range r.seconds[:(r.Duration+time.Second-1)/time.Second] {
+		s := &r.seconds[i]
+		result.LookupMaxBySecond = append(result.LookupMaxBySecond, s.slowestLookup.Load())
+		result.LookupsFailedBySecond = append(result.LookupsFailedBySecond, s.failedLookups.Load())
+		result.UpdateMaxBySecond = append(result.UpdateMaxBySecond, s.slowestUpdate.Load())
+		result.UpdatesUnsavedBySecond = append(result.UpdatesUnsavedBySecond, s.unsavedUpdates.Load())
 	}
 	for _, u := range usage {
 		result.Cores[u.Role] += u.Cores

@@ -27,6 +27,7 @@ func (r *run) newWriter() sender {
 			r.note(errLate, len(updates))
 			r.unknown.Add(int64(len(updates)))
 			r.updates.add(time.Since(planned), len(updates))
+			r.secondOf(planned).unsavedUpdates.Add(uint64(len(updates)))
 			return
 		}
 		d.reset(^r.Seed, n)
@@ -39,7 +40,7 @@ func (r *run) newWriter() sender {
 		results := r.client.SubmitMany(ctx, changes)
 		took := time.Since(planned)
 		for i, result := range results {
-			r.settle(updates[i], result, took)
+			r.settle(updates[i], result, planned, took)
 		}
 	}
 }
@@ -93,7 +94,7 @@ func (r *run) draft(u update) *client.Change {
 	return r.signed(r.recordOp(u.action, holder, u.name, field, newMark(0, u.serial).text()), r.authors.keys[holder])
 }
 
-func (r *run) settle(u update, result client.Result, took time.Duration) {
+func (r *run) settle(u update, result client.Result, planned time.Time, took time.Duration) {
 	switch client.OutcomeOf(result.Err) {
 	case api.Saved:
 		r.saves.add(took, 1)
@@ -105,6 +106,10 @@ func (r *run) settle(u update, result client.Result, took time.Duration) {
 		took = max(took, r.Timeout)
 	}
 	r.updates.add(took, 1)
+	raise(&r.secondOf(planned).slowestUpdate, uint64(took.Milliseconds()))
+	if result.Err != nil {
+		r.secondOf(planned).unsavedUpdates.Add(1)
+	}
 	if isFork(result.Err) {
 		r.fault(u.name, result.Err)
 	} else if result.Err != nil {

@@ -10,6 +10,7 @@ package soak
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -44,6 +45,9 @@ type Options struct {
 
 // SamplesFile is where in the cluster's directory each Sample is kept, as a line of JSON.
 const SamplesFile = "samples.jsonl"
+
+// uncheckedFile has the Result as it stands when the load ends.
+const uncheckedFile = "unchecked.json"
 
 const (
 	// recordedRate keeps an hour's record, with every proof, to about a gigabyte.
@@ -148,7 +152,12 @@ func (s *script) underLoad(ctx context.Context) error {
 	if failure != nil {
 		return failure
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	// The checks that follow take minutes, and more memory than the run.
+	kept, err := json.Marshal(s.result)
+	return errors.Join(err, os.WriteFile(filepath.Join(c.Dir, uncheckedFile), kept, 0o644))
 }
 
 func (s *script) sampled(ctx context.Context, registry *client.Client) error {
