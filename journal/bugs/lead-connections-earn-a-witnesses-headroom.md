@@ -1,11 +1,15 @@
-# One address's connections earn the headroom that was meant for witnesses (open)
+# One address's connections earn the headroom that was meant for witnesses
 
-**Found by** the script of [an earlier find](stress-resent-changes-exhaust-memory.md), which passes on 0.17.0 and fails on 0.18.0.
+**Found by** the script of [an earlier find](stress-resent-changes-exhaust-memory.md), which passes on 0.17.0 and fails on 0.18.0 and 0.19.0.
 
-**How it shows.** 1,000 connections with no key, each resending two large changes, took a replica from 126 to 1,181 MiB, where the script stops. With `GOGC=25` it passes.
+**How it showed.** 1,000 connections with no key, each resending two large changes, took a replica from 111 to 1,198 MiB, where the script stops.
 
-**Cause.** Most likely [the collector's pace by stacks](../thousand-witnesses.md), which came with 0.18.0: anyone's connections have stacks too. `GOGC` turns that pace off, but also shortens the usual one, so the run does not prove it.
+**Cause.** [The collector's pace by stacks](../thousand-witnesses.md), which came with 0.18.0. Anyone's connections have stacks too, so they let the heap grow fivefold between collections.
 
-**An idea for a fix.** Give the headroom for the number of cosigners, which the record states.
+**Fix.** Only 16 KiB of stacks count for each cosigner of the epoch. A leader among 1,000 witnesses has 9 to 14 MB, so it keeps all its headroom. With 43 cosigners, stacks earn at most the 32 MiB that any small state gets, and a follower's earn nothing. The script passes.
 
-**Test.** `TestKnownIssueOneAddressesConnectionsEarnAsMuchHeadroomAsAThousandWitnesses`, of the pace alone.
+Headroom by the cosigners alone would have been simpler, but the replicas that do not lead would then take 500 MiB for nothing.
+
+**What is left.** With hundreds of cosigners, connections can still make any replica take the headroom that its leader takes anyway.
+
+**Test.** `TestClientsConnectionsEarnNoHeadroom`.

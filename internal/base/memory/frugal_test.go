@@ -32,7 +32,7 @@ func TestFrugalLeavesThePaceAsItFoundIt(t *testing.T) {
 
 func TestALargeStateGetsHalfAGibibyteOfHeadroom(t *testing.T) {
 	for live, want := range map[uint64]int{0: 100, 64 << 20: 50, 128 << 20: 30, 1 << 30: 30, 2 << 30: 25, 5 << 30: 10, 8 << 30: 6, 40 << 30: 5} {
-		if got := servingPace(live, 0); got != want {
+		if got := servingPace(live, 0, 0); got != want {
 			t.Errorf("a heap of %d bytes may grow by %d%%, and not %d%%", live, got, want)
 		}
 	}
@@ -43,16 +43,16 @@ func TestManyStacksEarnHeadroomUpToTheSameLimit(t *testing.T) {
 		live, stacks uint64
 		want         int
 	}{{128 << 20, 256 << 10, 30}, {128 << 20, 4 << 20, 150}, {64 << 20, 1 << 30, 400}, {1 << 30, 1 << 30, 50}, {5 << 30, 1 << 30, 10}} {
-		if got := servingPace(c.live, c.stacks); got != c.want {
+		if got := servingPace(c.live, c.stacks, 1000); got != c.want {
 			t.Errorf("a heap of %d bytes with %d of stacks may grow by %d%%, and not %d%%", c.live, c.stacks, got, c.want)
 		}
 	}
 }
 
-func TestKnownIssueOneAddressesConnectionsEarnAsMuchHeadroomAsAThousandWitnesses(t *testing.T) {
-	const live, stacksOfAThousandCalls = 256 << 20, 16 << 20
-	if percent := servingPace(live, stacksOfAThousandCalls); percent > 100 {
-		t.Skipf("known issue: while anyone holds a thousand connections, the heap may grow by %d%% between collections", percent)
+func TestClientsConnectionsEarnNoHeadroom(t *testing.T) {
+	const live, stacksOfAThousandCalls, cosigners = 256 << 20, 16 << 20, 43
+	if percent := servingPace(live, stacksOfAThousandCalls, cosigners); percent != servingPercent {
+		t.Errorf("while anyone holds a thousand connections, the heap may grow by %d%% between collections", percent)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/base/fetch"
+	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/node/recipient"
@@ -113,8 +114,9 @@ func givesNoProof(ctx context.Context, mirror *archive.Remote, signed *trust.Con
 	return err == nil
 }
 
-// meet tells the archive where to fetch what it lacks in chain's epoch.
+// meet tells the archive where to fetch what it lacks in chain's epoch, and the collector how many cosigners that has.
 func (c *copyList) meet(chain *trust.Chain) {
+	memory.ExpectCosigners(len(chain.Current().Config.Cosigners()))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.keyless = nil
