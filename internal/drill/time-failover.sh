@@ -34,7 +34,7 @@ spoil() {
 slowest() {
 	cadastre-drill bench serve --dir "$dir" --updates "${UPDATES:-200}" --lookups 200 --json \
 		--witness-distance 250ms --mirror-distance 100ms "$@" 2>>"$dir/narration" |
-		jq -j '" \(.update_max_ms | round)\(if .updates_refused + .updates_unknown > 0 then "(unsaved)" else "" end)"'
+		jq -j '" \(.update_max_ms | round)\(if .updates_refused + .updates_unknown + .updates_unsent > 0 then "(unsaved)" else "" end)"'
 }
 
 # strike FAULT DURATION prints a row, with one run for each moment.

@@ -43,7 +43,7 @@ lookups() {
 }
 
 followers() {
-	text='p50 \(.update_p50_ms | round), p99 \(.update_p99_ms | round), unsaved \(.updates_refused + .updates_unknown), lag p99 \(.follower_lag_p99_ms // 0 | round)'
+	text='p50 \(.update_p50_ms | round), p99 \(.update_p99_ms | round), unsaved \(.updates_refused + .updates_unknown + .updates_unsent), lag p99 \(.follower_lag_p99_ms // 0 | round)'
 	text+=', cores \(.cores | map_values(100 * . | round / 100))'
 	rates=(--updates 2000 --lookups 2000 --duration 33s) # so that each run fills one chunk of the log
 	up 0-15 --import "$elsewhere/records"

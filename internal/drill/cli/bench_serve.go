@@ -63,7 +63,7 @@ and delete assignments. So with --trust, a registry that was not founded from
 	f.IntVar(&s.Lookups, "lookups", 0, "lookups a second")
 	f.IntVar(&s.Updates, "updates", 0, "updates a second")
 	f.DurationVar(&s.Duration, "duration", 20*time.Second, "how long to send")
-	f.DurationVar(&s.Timeout, "timeout", 10*time.Second, "how long after its planned time a request has failed")
+	f.DurationVar(&s.Timeout, "timeout", 10*time.Second, "how late a lookup may be answered or an update sent, and how long that update then has")
 	f.Uint64Var(&s.Seed, "seed", 1, "decides which records and holders are busy")
 	f.BoolVar(&s.Even, "even", false, "make all records equally busy")
 	f.IntVar(&s.BulkLookups, "bulk-lookups", 1, "lookups in one request")

@@ -21,8 +21,11 @@
 //   - `lookup_p50_ms`, `update_p50_ms`; also `p99`, `p999`, `max`: Time to the outcome, rounded up by less than
 //     1%.
 //   - `lookups_failed`, `updates_saved`, `updates_refused`, `updates_unknown`: Counts. `causes` says why.
+//   - `updates_unsent`: Those that found every writer busy for the whole timeout. The registry was then offered
+//     less than the rate, so add processes or `--bulk-updates`.
 //   - `saved_p99_ms`, `refusal_p50_ms`, `refusal_p99_ms`: The two kinds of outcome apart, for runs past capacity.
-//   - `lookup_max_ms_by_second`: The slowest lookup planned in each second, to see when a stall was.
+//   - `lookup_max_ms_by_second`: The slowest lookup planned in each second, to see when a stall was. Likewise
+//     `update_max_ms_by_second`, `lookups_failed_by_second` and `updates_unsaved_by_second`.
 //   - `bytes_per_answer`: The mean size of a proof, which holds the answer.
 //   - `wrong_answers`: A count. `wrong` has the text of each, up to 100,000, with the replica, the checkpoint and
 //     the time.

@@ -29,7 +29,8 @@ type Options struct {
 	// Writers is the same for updates, each of which holds a connection. Zero means 16,000.
 	Writers  int
 	Duration time.Duration
-	// Timeout is how long after its planned time a request counts as failed.
+	// Timeout is how long after its planned time a lookup has failed, and an update is no longer sent.
+	// An update that is sent has as long again for its outcome.
 	Timeout time.Duration
 	// Start, if set, is when to begin, so that several machines can act as one.
 	Start time.Time
@@ -96,7 +97,7 @@ type run struct {
 	savedSize atomic.Uint64
 
 	lookups, updates, saves, refusals, lags histogram
-	answered, proofBytes, unknown           atomic.Int64
+	answered, proofBytes, unknown, unsent   atomic.Int64
 
 	seconds []second // since began
 	began   time.Time

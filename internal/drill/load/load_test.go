@@ -92,6 +92,20 @@ func TestOnRealNodes(t *testing.T) {
 			}
 		}
 	})
+	t.Run("updates that go out late are not made unknown", func(t *testing.T) {
+		r := &run{
+			Options: Options{Updates: 1, BulkUpdates: 1, Timeout: time.Minute, Seed: 1, Trustees: trustees}, client: c,
+			reasons: map[string]int{}, began: time.Now().Add(-time.Hour), seconds: make([]second, 2*time.Hour/time.Second),
+		}
+		must(t, r.prepare(t.Context()))
+		send := r.newWriter()
+		for n, left := range []time.Duration{-time.Second, time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond, r.Timeout} {
+			send(t.Context(), uint64(n), time.Now().Add(left-r.Timeout))
+		}
+		if saved, unsent := r.saves.total(), r.unsent.Load(); saved == 0 || unsent == 0 || saved+unsent != 5 {
+			t.Errorf("of 5 updates, %d were saved and %d unsent: %v", saved, unsent, r.reasons)
+		}
+	})
 	t.Run("proven but wrong answers are caught", func(t *testing.T) { spoilAnswers(t, c) })
 	t.Run("runs go on after a ruling that one of their keys was stolen", func(t *testing.T) {
 		holder, err := c.Find(t.Context(), "MEMBER-1")

@@ -34,6 +34,7 @@ type Result struct {
 	UpdatesSaved      int64   `json:"updates_saved"`
 	UpdatesRefused    int64   `json:"updates_refused"`
 	UpdatesUnknown    int64   `json:"updates_unknown"`
+	UpdatesUnsent     int64   `json:"updates_unsent"`
 	UpdateP50         float64 `json:"update_p50_ms"`
 	UpdateP99         float64 `json:"update_p99_ms"`
 	UpdateP999        float64 `json:"update_p999_ms"`
@@ -41,7 +42,7 @@ type Result struct {
 	SavedP99          float64 `json:"saved_p99_ms"`
 	RefusalP50        float64 `json:"refusal_p50_ms"`
 	RefusalP99        float64 `json:"refusal_p99_ms"`
-	// These show the same of updates. The unsaved were refused, or are unknown.
+	// These show the same of updates. The unsaved are refused, unknown or unsent.
 	UpdateMaxBySecond      []uint64 `json:"update_max_ms_by_second"`
 	UpdatesUnsavedBySecond []uint64 `json:"updates_unsaved_by_second"`
 
@@ -85,6 +86,7 @@ func (r *run) result(reads, writes *schedule, usage []Usage) *Result {
 		UpdatesSaved:      saved,
 		UpdatesRefused:    r.refusals.total(),
 		UpdatesUnknown:    r.unknown.Load(),
+		UpdatesUnsent:     r.unsent.Load(),
 		UpdateP50:         r.updates.quantile(0.5),
 		UpdateP99:         r.updates.quantile(0.99),
 		UpdateP999:        r.updates.quantile(0.999),
@@ -130,9 +132,9 @@ func (r *Result) Describe(w io.Writer) {
 			r.LookupsPerSecond, r.LookupsPerRequest, r.LookupsAnswered, r.BytesPerAnswer, r.LookupsFailed)
 		fmt.Fprintf(w, latencies, r.LookupP50, r.LookupP99, r.LookupP999, r.LookupMax)
 	}
-	if r.UpdatesSaved+r.UpdatesRefused+r.UpdatesUnknown > 0 {
-		fmt.Fprintf(w, "  updates %.0f/s, %d a request: %d saved, %d refused, %d unknown\n",
-			r.UpdatesPerSecond, r.UpdatesPerRequest, r.UpdatesSaved, r.UpdatesRefused, r.UpdatesUnknown)
+	if r.UpdatesSaved+r.UpdatesRefused+r.UpdatesUnknown+r.UpdatesUnsent > 0 {
+		fmt.Fprintf(w, "  updates %.0f/s, %d a request: %d saved, %d refused, %d unknown, %d unsent\n",
+			r.UpdatesPerSecond, r.UpdatesPerRequest, r.UpdatesSaved, r.UpdatesRefused, r.UpdatesUnknown, r.UpdatesUnsent)
 		fmt.Fprintf(w, latencies, r.UpdateP50, r.UpdateP99, r.UpdateP999, r.UpdateMax)
 	}
 	if r.UpdatesRefused > 0 {

@@ -24,8 +24,7 @@ func (r *run) newWriter() sender {
 	updates, changes := make([]update, r.BulkUpdates), make([]*client.Change, r.BulkUpdates)
 	return func(ctx context.Context, n uint64, planned time.Time) {
 		if time.Since(planned) > r.Timeout {
-			r.note(errLate, len(updates))
-			r.unknown.Add(int64(len(updates)))
+			r.unsent.Add(int64(len(updates)))
 			r.updates.add(time.Since(planned), len(updates))
 			r.secondOf(planned).unsavedUpdates.Add(uint64(len(updates)))
 			return
@@ -35,7 +34,8 @@ func (r *run) newWriter() sender {
 			updates[i] = r.choose(d)
 			changes[i] = r.draft(updates[i])
 		}
-		ctx, cancel := context.WithDeadline(ctx, planned.Add(r.Timeout))
+		// With only what its wait has left of the timeout, the load itself would cut it off, and make it unknown.
+		ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 		defer cancel()
 		results := r.client.SubmitMany(ctx, changes)
 		took := time.Since(planned)
