@@ -1,6 +1,7 @@
 package cosigners
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -56,6 +57,9 @@ func LastRetained(ctx context.Context, client *cosign.Client, chain *trust.Chain
 		}
 		for _, note := range notes {
 			n := trust.NumberOf(note.Checkpoint)
+			if try == 0 && n.Epoch == chain.Current().Number {
+				note = withEscrow(ctx, client, chain, note)
+			}
 			if _, err := chain.Epoch(n.Epoch).Verify(note); err == nil && (best == nil || trust.NumberOf(best.Checkpoint).Less(n)) {
 				best = note
 			}
@@ -68,6 +72,28 @@ func LastRetained(ctx context.Context, client *cosign.Client, chain *trust.Chain
 		high = min(high-1, sizes[len(sizes)-quorum]) // no quorum has kept a larger one
 	}
 	return best
+}
+
+// withEscrow adds the mirrors' cosignatures to a note that lacks only those. The mirrors may be down, but a witness keeps them for its last round.
+func withEscrow(ctx context.Context, client *cosign.Client, chain *trust.Chain, note *checkpoint.Signed) *checkpoint.Signed {
+	e := chain.Current()
+	signers, _ := e.Tally(note) // Retained has checked the log's signature
+	if !e.Escrows() || len(signers.Witnesses) < e.Config.Witnesses.Quorum || len(signers.Mirrors) >= e.Config.Mirrors.Quorum {
+		return note
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	asked := slices.DeleteFunc(slices.Clone(e.Config.Witnesses.Members), func(w trust.Cosigner) bool { return !slices.Contains(signers.Witnesses, w.Name) })
+	poll := Ask(ctx, asked, func(ctx context.Context, w trust.Cosigner) (*checkpoint.Signed, error) {
+		status, err := client.Status(ctx, w, chain)
+		return e.EscrowOf(note.Tree, status.Escrow), err
+	})
+	found := func() *checkpoint.Signed { return cmp.Or(slices.Collect(maps.Values(poll.Replies))...) }
+	poll.WaitUnless(func() bool { return found() != nil }, func() bool { return len(poll.Replies) >= e.Config.Witnesses.Credible() }, Grace)
+	if found() == nil {
+		return note
+	}
+	return joined(e, note, found())
 }
 
 // joined adds the good cosignatures of more to note, which may be nil. One bad line would spoil the note.

@@ -58,13 +58,14 @@ func (c *catchUpLoop) keepUp(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// lastRound puts together the note of a round that was cosigned, where no leader will bring it: after a fence, or
-// without a majority. A client may have it from a receipt, a watch or a follower, and then refuses any earlier checkpoint.
+// lastRound puts together the note of a round that was cosigned, where no leader will bring it: after a fence, without
+// a majority, or without the mirrors. A client may have it from a receipt, a watch or a follower, and then refuses any
+// earlier checkpoint. A follower that starts cannot tell whether it has served that round, and waits for it.
 func (c *catchUpLoop) lastRound(ctx context.Context, sought *time.Time) *offer {
 	l := *c.line.Load()
 	base := l.base()
-	leaderless := base.note != nil && c.raftStatus().Leader == 0
-	if !leaderless && c.advancer.fence.of(base.epoch()) == nil ||
+	unattended := base.note != nil && (c.raftStatus().Leader == 0 || len(l) > 1)
+	if !unattended && c.advancer.fence.of(base.epoch()) == nil ||
 		time.Since(*sought) < min(c.quiet()/4, surveyEvery) { // a recovery needs the cosigners too
 		return nil
 	}

@@ -116,3 +116,15 @@ func TestTheLastReplicaServesARoundWhoseNoteItNeverGot(t *testing.T) {
 		})
 	}
 }
+
+// A follower that restarts answers nothing until an upstream shows the witnesses' last round.
+func TestReplicasServeTheWitnessesLastRoundAfterAKillInMidRoundWhileTheMirrorIsDown(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	leader, last := g.leaveAnUnheardRound()
+	unheard := *g.intercept.Load()
+	g.intercept.Store(new(func(name string, req *http.Request) bool { return name != "mirror" && unheard(name, req) }))
+	defer g.silence()
+	g.awaitServed((leader+1)%3, last)
+	g.awaitServed((leader+2)%3, last)
+}
