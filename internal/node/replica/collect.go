@@ -89,6 +89,7 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 	scouting, stop := context.WithCancel(l.ctx)
 	defer stop()
 	go l.replica.handover.scout(scouting, l.ctx, l.watch.Ask(l.age(), tip.size() == l.savedSize()))
+	var refusal error
 	for chances := chancesToSealAhead(a); ; {
 		ctx, cancel := context.WithTimeoutCause(l.ctx, retryPause, errors.New("still waiting"))
 		if sealed, err := l.overlap(ctx, a, round, &chances); sealed || err != nil {
@@ -106,11 +107,13 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 			return nil, nil, errLineMoved
 		}
 		fenced := errors.Is(err, cosign.ErrFenced)
-		steps := l.watch.Waiting(l.age(), lead.Wait{Fenced: fenced, Failing: a.Failing(), RoundTrip: l.replica.group.RoundTrip()})
+		steps := l.watch.Waiting(l.age(), lead.Wait{Fenced: fenced, Failing: a.Failing(), RoundTrip: l.replica.group.RoundTrip(), Round: a.RoundTime()})
 		if !steps.Refuse {
+			l.withdraw(refusal) // the cosigners have turned out to be only slow
 			continue
 		}
-		l.refuse(stalled(err))
+		refusal = stalled(err)
+		l.refuse(refusal)
 		switch {
 		case steps.Reclaim:
 			note, moved := l.reclaimUntilQuorum(a, round)

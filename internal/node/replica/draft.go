@@ -228,6 +228,16 @@ func (m *admitter) refuse(why error) {
 	m.last = last
 }
 
+// withdraw takes a refusal back, unless another has taken its place, or the leader has never had a quorum.
+func (m *admitter) withdraw(refusal error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if refusal != nil && errors.Is(m.problem, refusal) && m.proven.Load() {
+		m.log.Info("accepting writes again, though the cosigners are slow")
+		m.problem = nil
+	}
+}
+
 // accept notes a round that had its quorum.
 func (m *admitter) accept(saved *sealedState) {
 	m.mu.Lock()

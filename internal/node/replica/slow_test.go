@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
 )
@@ -90,6 +92,7 @@ func TestQuorumOfStaleMirrorsDoesNotHideASlowerOne(t *testing.T) {
 	}
 }
 
+// Until their first answer, they look like witnesses that hang.
 func TestKnownIssueWitnessesThatTurnSlowGetWritesRefused(t *testing.T) {
 	testenv.Slow(t)
 	const delay = 4 * time.Second
@@ -114,5 +117,39 @@ func TestKnownIssueWitnessesThatTurnSlowGetWritesRefused(t *testing.T) {
 	}
 	if refusal != "" {
 		t.Skipf("known issue: every witness answers within %v, and a change is refused: %s", delay, refusal)
+	}
+}
+
+func TestWitnessesThatTurnSlowGetNoWriteRefusedOnceTheyHaveAnswered(t *testing.T) {
+	testenv.Slow(t)
+	const delay = 4 * time.Second
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	r, changes := g.at(0), []server.Submission{g.fresh(), g.fresh()}
+	saved, refusing, accepting := r.savedSize(), new(atomic.Bool), make(chan uint64, 1)
+	g.onLog.Store(new(func(message string) {
+		if strings.HasPrefix(message, "accepting writes") && refusing.Swap(false) {
+			select {
+			case accepting <- r.savedSize():
+			default:
+			}
+		}
+		refusing.CompareAndSwap(false, message == "refusing writes")
+	}))
+	g.intercept.Store(new(func(name string, req *http.Request) bool { // only new rounds are slow
+		advance, err := gate.ParseAdvance(peek(req))
+		isNew := err == nil && (advance.Vote != nil && advance.Vote.Note.Size > saved || escrowsBeyond(saved, req))
+		return name != "w1" && name != "w2" || !isNew || sleep.For(req.Context(), delay)
+	}))
+	defer g.silence()
+	var first sync.WaitGroup
+	defer first.Wait()
+	first.Go(func() { g.submit(0, changes[0]) })
+	g.eventually("it accepts writes again", func() bool { return len(accepting) > 0 })
+	if <-accepting > saved {
+		t.Error("it refused writes until the round was saved, though its votes had shown the witnesses to be there")
+	}
+	if result := g.submit(0, changes[1]); result.Outcome == api.Refused {
+		t.Errorf("a change is refused: %s", result.Reason)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	stallAfter  = 2 * time.Second
 	resignAfter = 5 * time.Second
 
+	// firstAnswer is what a leader that has had a quorum gives cosigners that have turned slow. Its successor would start from nothing.
+	firstAnswer = 8 * time.Second
 	// longestTurn keeps a leader with a fault of its own from prolonging a long outage by as much again.
 	longestTurn = 2 * time.Minute
 	// firstRoundTrips is more than a new leader needs to connect to a mirror, align it and feed it.
@@ -97,6 +99,8 @@ type Wait struct {
 	Failing bool
 	// RoundTrip is the time to a majority of the replicas and back.
 	RoundTrip time.Duration
+	// Round is how long a round takes by the latest answers of a quorum that still answers, or 0 if there is none.
+	Round time.Duration
 }
 
 // Steps are what a waiting leader does next.
@@ -115,7 +119,7 @@ func (w *Watch) Waiting(now time.Duration, wait Wait) Steps {
 		w.failingSince = now
 	}
 	w.failing = wait.Failing
-	if !wait.Fenced && !wait.Failing && now-w.began <= w.patience() {
+	if !wait.Fenced && !wait.Failing && now-w.began <= max(w.patience(), 2*wait.Round) {
 		return Steps{}
 	}
 	if now >= w.reclaimAt {
@@ -141,7 +145,9 @@ func (w *Watch) turnIsOver(now, roundTrip time.Duration) bool {
 	}
 	// The last wait may be the first of a slow network. A leader that left now would never learn that.
 	turn = max(turn, min(2*w.took[1], longestTurn))
-	if !w.hadQuorum {
+	if w.hadQuorum {
+		turn = max(turn, firstAnswer)
+	} else {
 		turn = max(turn, min(w.quiet, longestTurn))
 	}
 	return now-w.turnBegan > turn

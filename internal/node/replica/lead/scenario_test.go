@@ -37,7 +37,7 @@ func (s *scene) do(command string, a scenario.Arguments) string {
 		return fmt.Sprint("scout in ", s.watch.Ask(s.asked, a.Has("refresh")))
 	case "wait":
 		steps := s.watch.Waiting(a.Time("at"), lead.Wait{
-			Fenced: a.Has("fenced"), Failing: a.Has("failing"), RoundTrip: a.Time("trip"),
+			Fenced: a.Has("fenced"), Failing: a.Has("failing"), RoundTrip: a.Time("trip"), Round: a.Time("round"),
 		})
 		if steps.Reclaim {
 			s.watch.Reclaimed(a.Time("at"))

@@ -186,6 +186,9 @@ func (a *asker) watched(ctx context.Context, r *Round, l lane) error {
 		err = a.ask(ctx, r, l)
 	}
 	health.update(a.index, func(s *Signer) {
+		if s.took = time.Since(s.tries[l].began); err != nil || s.took > slowestTry {
+			s.took = 0
+		}
 		s.tries[l] = openTry{abandoned: err != nil && ctx.Err() != nil}
 		s.Signing, s.failed, s.Error = true, nil, ""
 		if err != nil && !errors.Is(err, errAwaitsVotes) {

@@ -18,6 +18,8 @@ type Signer struct {
 	Error   string        `json:"error,omitempty"`
 
 	tries [lanes]openTry
+	// took is how long its last try lasted, or 0 if that failed or was more like an outage.
+	took time.Duration
 	// failed is the round that its last finished try failed on.
 	failed *Round
 	// unexplained means that its last try failed, and no health check has since. Then a good one proves nothing.
@@ -139,4 +141,32 @@ func (c *Collector) Failing() bool {
 		}
 	}
 	return left[false] < c.plan.Witnesses.Quorum || left[true] < c.plan.Mirrors.Quorum
+}
+
+// slowestTry is the longest that counts as slowness. A longer try has spanned an outage.
+const slowestTry = 15 * time.Second
+
+// RoundTime returns how long a round takes by the cosigners' last answers. It is 0 if so many have failed,
+// or are overdue by their own measure, that the rest are no quorum. So it tells slow ones from absent ones.
+func (c *Collector) RoundTime() time.Duration {
+	r := c.current()
+	c.health.mu.Lock()
+	defer c.health.mu.Unlock()
+	took := map[bool][]time.Duration{}
+	for _, s := range c.health.signers {
+		overdue := func(try openTry) bool { return try.round != nil && time.Since(try.began) > max(hangingAfter, 2*s.took) }
+		if s.failed != r && !slices.ContainsFunc(s.tries[:], overdue) {
+			took[s.Mirror] = append(took[s.Mirror], s.took)
+		}
+	}
+	var round time.Duration
+	for mirror, quorum := range map[bool]int{false: c.plan.Witnesses.Quorum, true: c.plan.Mirrors.Quorum} {
+		if len(took[mirror]) < quorum {
+			return 0
+		}
+		if slices.Sort(took[mirror]); quorum > 0 {
+			round += 2 * took[mirror][quorum-1] // each role has two steps
+		}
+	}
+	return round
 }
