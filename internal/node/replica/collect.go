@@ -114,8 +114,7 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 		}
 		refusal = stalled(err)
 		l.refuse(refusal)
-		switch {
-		case steps.Reclaim:
+		if steps.Reclaim {
 			note, moved := l.reclaimUntilQuorum(a, round)
 			if moved {
 				return nil, nil, errLineMoved
@@ -125,15 +124,16 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 			}
 			l.watch.Reclaimed(l.age())
 			continue
-		case steps.Resign:
-			l.raft.Resign()
-		case fenced:
-			sleep.For(l.ctx, resendPause)
 		}
-		select {
+		select { // before it resigns, since a look for a lost round can use up each leader's whole turn
 		case u := <-l.upkeeps:
 			return nil, &u, nil
 		default:
+		}
+		if steps.Resign {
+			l.raft.Resign()
+		} else if fenced {
+			sleep.For(l.ctx, resendPause)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -207,7 +208,7 @@ func TestNewLeaderOfAFencedEpochAwaitsSlowMirrorsForAPause(t *testing.T) {
 	g.pause(0, true)
 }
 
-func TestKnownIssueANewLeaderOfAFencedEpochConfirmsNoPauseAmongVerySlowMirrors(t *testing.T) {
+func TestANewLeaderOfAFencedEpochConfirmsAPauseAmongVerySlowMirrors(t *testing.T) {
 	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	g.hold(g.save(0, g.fresh()))
@@ -220,7 +221,7 @@ func TestKnownIssueANewLeaderOfAFencedEpochConfirmsNoPauseAmongVerySlowMirrors(t
 	g.start(0)
 	g.eventually("it leads", func() bool { return g.at(0).leader.Load() != nil })
 	if _, err := g.operator(0, operatorKey).Pause(t.Context(), operator.Pausing{Paused: true, Reason: "an alarm"}); err != nil {
-		t.Skipf("known issue: %v", err)
+		t.Error(err)
 	}
 }
 
@@ -261,4 +262,33 @@ func TestALeaderThatCannotLeaveTheHoldsWithAnEpochHearsOfItsFence(t *testing.T) 
 		a := l.asking.Load()
 		return a != nil && a.epoch == record.Epoch && a.Fence() != nil && a.Signers()[1].Signing && !a.Signers()[2].Signing
 	})
+}
+
+// The old cosigners are gone, so no leader hears of the fence, and each resigns in its turn.
+func TestALeaderThatKnowsOfNoFenceTakesAWaitingUpkeepBeforeItResigns(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	g.hold(g.save(g.leading(), g.fresh()))
+	record := g.fenceForNewWitnesses()
+	for i := range 3 {
+		g.kill(i)
+	}
+	g.silence("w1", "w2", "w3", "w4", "mirror")
+	defer g.silence()
+	for i := range 3 {
+		g.start(i)
+		g.at(i).limits.witnesses.Took(4 * time.Second) // as after a few tries
+	}
+	c := g.operator(0, operatorKey)
+	c.WithoutOldWitnesses = true
+	ctx, cancel := context.WithCancel(t.Context())
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+	asking.Go(func() {
+		for sleep.For(ctx, retryPause) {
+			_ = c.Upkeep(ctx, record) // its epoch cannot open without the mirror
+		}
+	})
+	g.eventually("the record is logged", func() bool { return g.at(0).line.Load().tip().epoch().Number == record.Epoch })
 }

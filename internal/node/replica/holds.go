@@ -221,18 +221,21 @@ func (l *leader) editHolds(ctx context.Context, asked holds.Request, edit holds.
 // awaitCovered returns once the changes that list covers, and that were admitted before it, are saved or dropped.
 // An edit that places nothing waits too, since a round that the leader lacks may be an upkeep's, whose epoch has another list.
 func (l *leader) awaitCovered(ctx context.Context, list holds.List) error {
-	ctx, cancel := context.WithTimeout(ctx, drainFor)
-	defer cancel()
-	// A round that is taken back goes from the cosigners to the line, so they are looked at in that order.
-	for l.mayLackRound(ctx) || l.awaitsCovered(list) {
-		if l.ctx.Err() != nil {
-			return errNotLeading
+	for giveUp := time.Now().Add(drainFor); ; {
+		// A round that is taken back goes from the cosigners to the line, so they are looked at in that order.
+		err := l.checkLacksNoRound(ctx, giveUp)
+		if err == nil && l.awaitsCovered(list) {
+			err = errEarlierOpen
 		}
-		if !sleep.For(ctx, 50*time.Millisecond) {
-			return errors.New("that is in force, but a change that was admitted earlier has no quorum yet, and may still be saved: repeat the command to wait for it")
+		switch {
+		case err == nil:
+			return nil
+		case l.ctx.Err() != nil:
+			return errNotLeading
+		case time.Now().After(giveUp) || !sleep.For(ctx, 50*time.Millisecond):
+			return fmt.Errorf("that is in force, but %w", err)
 		}
 	}
-	return nil
 }
 
 // awaitsCovered reports whether a change that list covers may yet be saved.

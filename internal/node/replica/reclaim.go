@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -60,28 +61,42 @@ func (l *leader) reclaim(ctx context.Context, ahead ...trust.Cosigner) (moved bo
 	return l.line.Load().tip().tree != before, err
 }
 
-// mayLackRound reports whether a round that is not on the line may yet be taken back, and saved.
-func (l *leader) mayLackRound(ctx context.Context) bool {
+var (
+	errEarlierOpen  = errors.New("a change that was admitted earlier has no quorum yet, and may still be saved: repeat the command to wait for it")
+	errMirrorsQuiet = errors.New("the epoch is fenced, and too few mirrors have said whether an upkeep has followed, which would have its own holds: start them, and repeat the command")
+)
+
+// checkLacksNoRound fails if a round that is not on the line may yet be taken back, and saved.
+func (l *leader) checkLacksNoRound(ctx context.Context, surveyBy time.Time) error {
 	racing := l.outlook.Racing(l.savedSize()) && l.line.Load().base().epoch().Number <= l.firstEpoch
 	if l.proven.Load() && !racing {
-		return false
+		return nil
 	}
-	s, err := l.replica.surveyor.surveyCosigners(ctx)
-	if err != nil {
-		return true
-	}
+	limited, cancel := context.WithDeadline(ctx, surveyBy)
+	defer cancel()
+	s, err := l.replica.surveyor.surveyCosigners(limited)
 	// Until a fence, the requests of a lost round may still be on their way.
-	return len(l.missingTrees(s)) > 0 || racing && !s.fenced || l.mayHaveMissedUpkeep(ctx, s)
+	if err != nil || len(l.missingTrees(s)) > 0 || racing && !s.fenced {
+		return errEarlierOpen
+	}
+	return l.checkMissedNoUpkeep(ctx, s)
 }
 
-// mayHaveMissedUpkeep reports whether a later epoch's list of holds may take the place of the one that this leader keeps.
-func (l *leader) mayHaveMissedUpkeep(ctx context.Context, s *shown) bool {
+// checkMissedNoUpkeep fails if a later epoch's list of holds may take the place of the one that this leader keeps.
+func (l *leader) checkMissedNoUpkeep(ctx context.Context, s *shown) error {
 	chain, quorum := s.chain, true
 	if s.fenced { // Only the mirrors may know of that epoch, and a survey does not wait for slow ones.
+		ctx, cancel := context.WithTimeout(ctx, drainFor)
+		defer cancel()
 		chain, quorum = l.replica.surveyor.chainAtMirrors(ctx, chain)
 	}
-	next := chain.Epoch(l.keeper.Load().Chain.Current().Number + 1)
-	return !quorum || next != nil && next.Record.Kind == trust.Upkeep
+	if next := chain.Epoch(l.keeper.Load().Chain.Current().Number + 1); next != nil && next.Record.Kind == trust.Upkeep {
+		return errEarlierOpen
+	}
+	if !quorum {
+		return errMirrorsQuiet
+	}
+	return nil
 }
 
 // missingTrees returns the shown trees that the line lacks.
