@@ -139,6 +139,7 @@ func TestTheSimulationFindsAFaultyRule(t *testing.T) {
 		spoil func(*rules)
 	}{
 		{"any escrowed note releases a vote", forked, 20, func(r *rules) { r.apply = releaseAlways }},
+		{"a leader's word that a round is lost releases a vote", forked, 0, func(r *rules) { r.apply = releaseOnALaterTerm }},
 		{"an escrowed round is acknowledged", dropped, 2, func(r *rules) {
 			r.isSaved = func(r *round) bool { return r.isSaved() || r.epoch.Escrows() && r.isEscrowed() }
 		}},
@@ -178,6 +179,14 @@ func releaseAlways(g *gate.Gate, req gate.AdvanceRequest) (gate.Outcome, error) 
 		if _, err := g.Apply(gate.AdvanceRequest{Escrowed: req.Escrowed}); err == nil && g.Last == req.Escrowed.Note.Tree {
 			g.Voted, g.VotedSignature = g.Last, g.LogSignature
 		}
+	}
+	return g.Apply(req)
+}
+
+// releaseOnALaterTerm is all that could end the stop after a lost round, with the statements that there are.
+func releaseOnALaterTerm(g *gate.Gate, req gate.AdvanceRequest) (gate.Outcome, error) {
+	if req.Vote != nil && req.Term.Number > g.Term() {
+		g.Voted, g.VotedSignature = g.Last, g.LogSignature
 	}
 	return g.Apply(req)
 }

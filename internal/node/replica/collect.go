@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -89,7 +90,7 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 	scouting, stop := context.WithCancel(l.ctx)
 	defer stop()
 	go l.replica.handover.scout(scouting, l.ctx, l.watch.Ask(l.age(), tip.size() == l.savedSize()))
-	var refusal error
+	var refusal, lacking error
 	for chances := chancesToSealAhead(a); ; {
 		ctx, cancel := context.WithTimeoutCause(l.ctx, retryPause, errors.New("still waiting"))
 		if sealed, err := l.overlap(ctx, a, round, &chances); sealed || err != nil {
@@ -112,11 +113,13 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 			l.withdraw(refusal) // the cosigners have turned out to be only slow
 			continue
 		}
-		refusal = stalled(err)
+		if refusal = stalled(err); errors.Is(lacking, errNoCopy) && !fenced {
+			refusal = fmt.Errorf("%w; the cosigners have a round that the replicas have lost: start a node that held it, or else run cadastre operator upkeep", refusal)
+		}
 		l.refuse(refusal)
 		if steps.Reclaim {
-			note, moved := l.reclaimUntilQuorum(a, round)
-			if moved {
+			var moved bool
+			if note, moved, lacking = l.reclaimUntilQuorum(a, round); moved {
 				return nil, nil, errLineMoved
 			}
 			if note != nil {
@@ -169,7 +172,7 @@ func (l *leader) waitWithoutKey(tip *sealedState, why error) (*upkeepRequest, er
 
 // reclaimUntilQuorum looks for a lost round, but stops if round gets its quorum after all.
 // A question to cosigners that were silent can outlast their outage by longestLimit.
-func (l *leader) reclaimUntilQuorum(a *asker, round *cosign.Round) (note *checkpoint.Signed, moved bool) {
+func (l *leader) reclaimUntilQuorum(a *asker, round *cosign.Round) (note *checkpoint.Signed, moved bool, lacking error) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -177,10 +180,10 @@ func (l *leader) reclaimUntilQuorum(a *asker, round *cosign.Round) (note *checkp
 			cancel()
 		}
 	})
-	moved, _ = l.reclaim(ctx)
+	moved, lacking = l.reclaim(ctx)
 	cancel()
 	wg.Wait()
-	return note, moved
+	return note, moved, lacking
 }
 
 // keepWarm holds connections to the cosigners open, so that after an election

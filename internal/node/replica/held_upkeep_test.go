@@ -290,5 +290,8 @@ func TestALeaderThatKnowsOfNoFenceTakesAWaitingUpkeepBeforeItResigns(t *testing.
 			_ = c.Upkeep(ctx, record) // its epoch cannot open without the mirror
 		}
 	})
-	g.eventually("the record is logged", func() bool { return g.at(0).line.Load().tip().epoch().Number == record.Epoch })
+	g.eventually("the record is logged", func() bool {
+		l := g.at(0).line.Load()
+		return l != nil && l.tip().epoch().Number == record.Epoch
+	})
 }

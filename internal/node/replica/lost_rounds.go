@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -35,6 +36,8 @@ type lostRounds struct {
 	late retry.Kept[roundAt, *lostRound]
 }
 
+var errNoCopy = errors.New("no replica or mirror that answers has those entries")
+
 // fetch returns the entries that take the log from a saved size to tree,
 // from the first peer or mirror whose copy hashes to it, or who has dropped them.
 func (l *lostRounds) fetch(ctx context.Context, chain *trust.Chain, saved uint64, tree checkpoint.Tree) (*lostRound, error) {
@@ -59,7 +62,7 @@ func (l *lostRounds) fetch(ctx context.Context, chain *trust.Chain, saved uint64
 		found = l.findDropped(ctx, saved, tree)
 	}
 	if found == nil {
-		return nil, fmt.Errorf("cosigners are at size %d, and no replica or mirror that answers has those entries", tree.Size)
+		return nil, fmt.Errorf("cosigners are at size %d, and %w", tree.Size, errNoCopy)
 	}
 	return found, nil
 }

@@ -88,6 +88,16 @@ func TestKnownIssueALostRoundWithAQuorumOfVotesStopsWrites(t *testing.T) {
 	}
 }
 
+func TestTheRefusalAfterALostRoundNamesTheUpkeepThatEndsIt(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	lost, next := g.fresh(), g.fresh()
+	other := (loseVotedRound(g, lost, "", 3) + 1) % 3
+	g.meetLostRound(other, next)
+	g.silence()
+	g.eventually("a refusal names it", func() bool { return strings.Contains(g.submit(other, next).Reason, "cadastre operator upkeep") })
+}
+
 // Only a quorum of mirrors that lie or lose their disks can bring this about.
 // A witness cannot tell that no mirror will escrow the round that it voted for, so it must vote for no rival.
 func TestALostRoundWithAQuorumOfVotesIsSavedOnceOrNeverWhateverEndsTheWait(t *testing.T) {
