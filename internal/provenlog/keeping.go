@@ -42,6 +42,7 @@ type keeper struct {
 	background *owncopy.Background
 	// relied has the number of each whole chunk that Kept has vouched for.
 	relied sync.Map
+	dense  *denseChunks
 }
 
 func newKeeper(s Sources, opened []*Source) *keeper {
@@ -52,6 +53,7 @@ func newKeeper(s Sources, opened []*Source) *keeper {
 			src.ownHashes = k.Hash
 		}
 	}
+	k.dense = newDenseChunks(s.OwnCopy, opened)
 	if s.CopyLocal == CopyIfIdle {
 		k.background = owncopy.NewBackground(k.Copy)
 	}

@@ -188,6 +188,7 @@ func describeBoard(w io.Writer, r *rehearsal.BoardResult) {
 		fmt.Fprintf(w, "The last sitting took %.1f s on the link %s: %.1f MB in and %.1f out, %.1f s of CPU, %d MiB of memory and %d MB of disk.\n",
 			r.Sitting, s.Link, float64(s.Pulled)/1e6, float64(s.Sent)/1e6, s.CPUSeconds, s.PeakMemory>>20, s.PeakDisk/1e6)
 	}
+	fmt.Fprintf(w, "Before the clock, the mirrors made their dense caches: %s. Those of the last sitting: %s.\n", r.Cache, r.SittersCache)
 	fmt.Fprintf(w, "The trustees' checks started at the entries %v, and could at %d.\n", r.StartedAt, r.Base)
 	u := r.Updates
 	fmt.Fprintf(w, "Until the fence, %d updates were saved and %d failed: typically in %.0f ms, the slowest 1%% in over %.0f, and the slowest in %.0f.\n", u.Saved, u.Failed, u.P50, u.P99, u.Max)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
@@ -39,6 +41,10 @@ type BoardResult struct {
 	// HistoryEvents is how many the bystander's and then the victim's whole history had.
 	HistoryEvents []int `json:"history_events"`
 
+	// Cache is what the mirrors made for narrow links before the clock, and SittersCache the same for the timed sitting.
+	Cache        CacheResult `json:"dense_cache"`
+	SittersCache CacheResult `json:"sitters_dense_cache"`
+
 	// The faults' seconds count from the start of the clock.
 	FalseReplies int64   `json:"false_replies"`
 	MirrorDied   float64 `json:"mirror_died_s"`
@@ -57,6 +63,11 @@ type board struct {
 	sat chan error
 	// struck is closed once every fault has happened.
 	struck chan struct{}
+
+	// cached has the first path of each file of the mirrors' dense caches, by name.
+	cached sync.Map
+	// gaveBases is when some mirrors were last started with bases, and so began their caches.
+	gaveBases time.Time
 
 	// lastSat is the size of the newest base so far.
 	lastSat uint64
@@ -93,6 +104,9 @@ func newBoard(in *incident) (*board, error) {
 func (b *board) setUp(ctx context.Context) (err error) {
 	in := b.in
 	if err := b.holdSittings(ctx); err != nil {
+		return err
+	}
+	if b.result.Cache, err = b.awaitCaches(ctx, in.run); err != nil {
 		return err
 	}
 	// The witnesses that are down in the incident were up for the upkeep, which lists bases only once nearly all have shown that they can read that.

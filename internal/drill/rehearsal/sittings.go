@@ -53,7 +53,7 @@ func (b *board) holdSittings(ctx context.Context) error {
 		case <-held:
 		}
 	}
-	return in.giveMirrors(ctx, string(kept))
+	return b.giveMirrors(ctx, in.run, string(kept))
 }
 
 // sit holds one day's sittings. They take no part in any figure, so they share one replay, which gets all that the machine has.
@@ -69,7 +69,7 @@ func (b *board) sit(ctx context.Context, past *run, kept basestore.Folder, daysA
 	keys, isLast := past.cluster.Keys.Trustees[:history.TrusteeQuorum], daysAgo == daysBetweenSittings
 	for i, key := range keys {
 		if isLast && i == len(keys)-1 {
-			if err := past.giveMirrors(ctx, string(kept)); err != nil {
+			if err := b.giveMirrors(ctx, past, string(kept)); err != nil {
 				return nil, err
 			}
 		}
@@ -78,6 +78,9 @@ func (b *board) sit(ctx context.Context, past *run, kept basestore.Folder, daysA
 		}
 	}
 	if err := errors.Join(b.keepBases(kept, sitting.FolderIn(p.dir())), os.RemoveAll(p.dir())); err != nil || !isLast {
+		return nil, err
+	}
+	if b.result.SittersCache, err = b.awaitCaches(ctx, past); err != nil {
 		return nil, err
 	}
 	if timed, err = b.newSitter(past, "sitter", b.Sitter, b.in.cores["sitter"]); err != nil {
@@ -127,9 +130,12 @@ func (b *board) timeSitting(ctx context.Context, p *party) error {
 
 func basesOf(mirror *cluster.Node) string { return filepath.Join(mirror.Dir, "bases") }
 
-func (r *run) giveMirrors(ctx context.Context, folder string) error {
+func (b *board) giveMirrors(ctx context.Context, r *run, folder string) error {
 	if !fileExists(folder) {
 		return nil
+	}
+	if b.gaveBases = time.Now(); b.in.options.LinkCopies {
+		b.in.background.Go(func() { b.linkCaches(ctx, r.cluster.Mirrors) })
 	}
 	return r.restartMirrors(ctx, func(n *cluster.Node) error { return linkTree(folder, basesOf(n)) })
 }

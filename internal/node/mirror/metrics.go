@@ -19,5 +19,7 @@ func (m *Mirror) metrics() http.Handler {
 	gauge("ready", "1 once it can cosign after a start.", func() uint64 { return one[m.ready() == nil] })
 	gauge("disk_fails", "1 while its disk does not take what it is sent.", func() uint64 { return one[m.checkDisk() != nil] })
 	gauge("incomplete_segments", "Segments with entries or documents that no copy has supplied.", m.archive.Incomplete)
+	gauge("dense_bytes", "Size of the cache for readers on narrow links.", m.dense.Bytes)
+	gauge("dense_pending", "Parts of that cache that are yet to be made.", m.dense.Pending)
 	return registry.Handler()
 }

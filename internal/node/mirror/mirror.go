@@ -22,6 +22,7 @@ import (
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/node/mirror/basekeep"
+	"meridian.example/cadastre/internal/node/mirror/densekeep"
 	"meridian.example/cadastre/internal/node/mirror/proof"
 	"meridian.example/cadastre/internal/node/operators"
 	"meridian.example/cadastre/internal/node/server/logindex"
@@ -37,6 +38,7 @@ import (
 const (
 	basesDir     = "bases"    // see package basekeep
 	branchesDir  = "branches" // archives that were set aside
+	denseDir     = "dense"    // see package densekeep
 	fetchingFile = "fetching" // exists until all that a seed lacked has arrived
 	mailboxDir   = "mailbox"  // see package mailbox
 )
@@ -68,6 +70,7 @@ type Mirror struct {
 	verdicts  *verdictKeeper
 	erasures  *erasureKeeper
 	bases     *basekeep.Keeper
+	dense     *densekeep.Keeper
 	mailbox   *mailbox.Keeper
 	tiled     *tiledLogs
 	// saved is the size up to which the log is known to be fully cosigned, in any
@@ -133,6 +136,7 @@ func Open(config Config) (*Mirror, error) {
 	}
 	m.erasures.load()
 	m.openBases()
+	m.dense = m.newDenseCache()
 	return m, nil
 }
 
@@ -237,6 +241,7 @@ func (m *Mirror) Run(ctx context.Context) {
 	wg.Go(func() { m.erasures.learn(ctx, m.otherMirrors) })
 	wg.Go(func() { m.keepCertificates(ctx) })
 	wg.Go(func() { m.bases.Run(ctx) })
+	wg.Go(func() { m.dense.Run(ctx) })
 	client := cosign.NewClient(m.config.Dial)
 	defer client.Close()
 	wg.Go(func() { cosigners.Remind(ctx, client, m.opened) })

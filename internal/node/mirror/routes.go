@@ -73,7 +73,7 @@ func (m *Mirror) onceInformed(next http.Handler) http.Handler {
 
 // tables returns all routes. Those under an origin's hash would conflict with the first table's.
 func (m *Mirror) tables(logKey *archive.Guard) []witness.Table {
-	return []witness.Table{append(m.uploadRoutes(logKey), m.readRoutes()...), append(m.sharedRoutes(), m.tiled.routes()...)}
+	return []witness.Table{slices.Concat(m.uploadRoutes(logKey), m.readRoutes(), m.dense.Routes()), append(m.sharedRoutes(), m.tiled.routes()...)}
 }
 
 // crowd is more POSTs than a leader has open at a mirror.

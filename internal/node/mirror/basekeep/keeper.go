@@ -129,6 +129,16 @@ func (k *Keeper) current() *holding {
 	return k.held.Load()
 }
 
+// Whole returns the bases of which the folder has every piece.
+func (k *Keeper) Whole() (whole []*bases.Base) {
+	for _, b := range k.current().described {
+		if !slices.ContainsFunc(b.Pieces, func(p bases.Piece) bool { return !k.folder.Has(p) }) {
+			whole = append(whole, b)
+		}
+	}
+	return whole
+}
+
 func (k *Keeper) wake() {
 	select {
 	case k.news <- struct{}{}:

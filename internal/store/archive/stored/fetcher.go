@@ -21,6 +21,8 @@ type Fetcher struct {
 	OneByOne bool
 	// NoHints, if set likewise, spares the link a fourteenth. It is for a caller that checks few signatures.
 	NoHints bool
+	// Before, if set likewise, is called before a chunk is sought, and so also ahead of its reader. It may put the chunk into a growing source.
+	Before func(ctx context.Context, chunk uint64)
 
 	sources       []*Source
 	hash          func(chunk uint64) (merkle.Hash, bool)

@@ -59,6 +59,9 @@ func (f *Fetcher) newSearch(ctx context.Context, chunk uint64, wanted <-chan str
 	if !ok {
 		return nil
 	}
+	if f.Before != nil {
+		f.Before(ctx, chunk)
+	}
 	s := &search{f: f, chunk: chunk, want: want, wanted: wanted, seg: f.segment(ctx, chunk), arrived: make(chan *copyOf, len(f.sources))}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"meridian.example/cadastre/internal/base/fetch"
@@ -40,5 +41,8 @@ func (c *Client) Within(limit time.Duration) *Client {
 
 // Route returns the route by which the log is read, or nil if that is not measured.
 func (c *Client) Route() *fetch.Route { return fetch.RouteOf(c.http) }
+
+// HTTP returns the client by which the log is read.
+func (c *Client) HTTP() *http.Client { return c.http }
 
 var errOverLimit = fmt.Errorf("the request took too long: %w", context.DeadlineExceeded)
