@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/load"
@@ -75,6 +76,9 @@ type board struct {
 	entryBytes, baseBytes uint64
 	laterBytes            uint64
 	logBytes              uint64
+	// base is the one that they start from, or nil. The same base and entries take denseBase and denseEntries in the dense form.
+	base                    *bases.Base
+	denseBase, denseEntries uint64
 }
 
 func newBoard(in *incident) (*board, error) {
@@ -108,6 +112,11 @@ func (b *board) setUp(ctx context.Context) (err error) {
 	}
 	if b.result.Cache, err = b.awaitCaches(ctx, in.run); err != nil {
 		return err
+	}
+	if b.base != nil {
+		if b.denseBase, b.denseEntries, err = b.denseBytes(ctx); err != nil {
+			return err
+		}
 	}
 	// The witnesses that are down in the incident were up for the upkeep, which lists bases only once nearly all have shown that they can read that.
 	var down []*cluster.Node

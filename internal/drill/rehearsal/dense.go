@@ -17,6 +17,10 @@ import (
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/basestore"
+	"meridian.example/cadastre/internal/store/densewire"
 )
 
 // A CacheResult is what it took some mirrors to make their dense caches. CPUSeconds and Bytes are the most of any one.
@@ -88,4 +92,51 @@ func (b *board) linkCaches(ctx context.Context, mirrors []*cluster.Node) {
 			}
 		}
 	}
+}
+
+// denseBytes returns what a mirror's dense forms take of the base, and of the entries after it. Whatever has no such form counts as it is stored.
+func (b *board) denseBytes(ctx context.Context) (base, entries uint64, _ error) {
+	mirror, counted := b.in.cluster.Mirrors[0], map[densewire.File]bool{}
+	lists := map[string][]densewire.Form{}
+	bytesOf := func(list string, plain [32]byte) (bytes uint64, isListed bool) {
+		if _, asked := lists[list]; !asked {
+			lists[list], _ = densewire.ReadList(ctx, http.DefaultClient, mirror.URL, list) // It has no such list.
+		}
+		for _, f := range lists[list] {
+			for _, file := range []densewire.File{f.Prelude, f.Coded} {
+				if f.Plain == plain && !counted[file] {
+					bytes, counted[file], isListed = bytes+uint64(file.Length), true, true
+				}
+			}
+		}
+		return bytes, isListed
+	}
+	base = b.baseBytes
+	for _, p := range b.base.Pieces {
+		bytes, isListed := bytesOf(densewire.ListOfBase(b.base.ID()), p.Hash)
+		if info, err := os.Stat(basestore.Folder(basesOf(mirror)).PiecePath(p.Hash)); err == nil && isListed {
+			base = base - uint64(info.Size()) + bytes
+		}
+	}
+	log, n := segment.NewDir(archive.LogDir(mirror.Dir)), b.result.Base/segment.ChunkSize
+	for ; (n+1)*segment.ChunkSize <= b.in.expected.Head.Size; n++ {
+		roots, _, _ := log.Roots(n / segment.Chunks) // or else none is listed
+		bytes, isListed := bytesOf(densewire.ListOfChunk(n), roots[n%segment.Chunks])
+		if !isListed {
+			break
+		}
+		entries += bytes
+	}
+	rest, err := b.in.Dir.EntryBytes(max(n*segment.ChunkSize, b.result.Base), b.in.expected.Head.Size)
+	return base, entries + rest, err
+}
+
+// least is needs in the dense form, for a party that can use that. The faults go by needs, so that they strike every release alike.
+func (b *board) least(p *party) (bytes uint64, what string) {
+	stored, what := b.needs(p)
+	bytes = b.denseBase + b.denseEntries + b.laterBytes
+	if p == b.in.operator || b.result.Base == 0 || bytes >= stored {
+		return stored, what
+	}
+	return bytes, fmt.Sprintf("%s, which come to %.1f, %.1f and %.1f in the dense form", what, float64(b.denseBase)/1e6, float64(b.denseEntries)/1e6, float64(b.laterBytes)/1e6)
 }

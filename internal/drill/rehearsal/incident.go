@@ -447,7 +447,7 @@ func (in *incident) sumUp(size uint64) (err error) {
 	if r.Prepared {
 		r.NewBytes, err = in.Dir.LogBytes(in.seen, size)
 	} else if in.board != nil {
-		needs = in.board.needs
+		needs = in.board.least
 	}
 	for _, p := range in.readers() {
 		bytes, what := needs(p)

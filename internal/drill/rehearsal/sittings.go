@@ -181,7 +181,7 @@ func (b *board) keepBases(kept, made basestore.Folder) error {
 			return fmt.Errorf("keeping the base at entry %d: %w", base.Tree.Size, err)
 		}
 		if base.Tree.Size == b.result.Base {
-			b.baseBytes = bytes
+			b.base, b.baseBytes = base, bytes
 		}
 	}
 	return kept.KeepOnlyPieces(useful)

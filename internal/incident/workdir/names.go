@@ -62,7 +62,8 @@ const DatesDir = "dates"
 const RepairsDir = "stitched"
 
 // CopyDir is where an audit keeps what it has fetched of the log, so that no later command fetches it again.
-// Beside it, copy.unkept has a challenge for the nodes about each chunk for which there was no room.
+// Beside it, copy.unkept has a challenge for the nodes about each chunk for which there was no room,
+// and preludes/ is the folder of a densewire.Client.
 const CopyDir = "copy"
 
 // BasesDir is a basestore.Folder: in an audit's directory, with what a trustee has fetched or made, and in a mirror's.

@@ -25,6 +25,7 @@
 //   - `history/`: An index, with which it answers histories for new replicas and members. It stops growing while under 1 GiB
 //     is free. It may be deleted at any time, and must be after an intrusion on the mirror.
 //   - `bases/`: The trustees' vouches and bases. It may be deleted at any time.
+//   - `dense/`: A cache of the recent log and bases, for narrow links (package densekeep). It may be deleted at any time.
 //   - `erasures/`: Statements on erasures. `*.alleged` only withhold.
 //   - `operators`: As at a replica.
 //   - `fetching`: Exists until all the segments that a seed lacked have arrived.
@@ -79,6 +80,8 @@
 //   - `GET /erasures`, `POST /erasures` | For a POST, erasures (docs/spec/trust.md) that the trustees signed. |
 //     Those that still wait, in the same form. 503 until it has read its log and verdicts. A statement that names
 //     an entry beyond its saved log gets 503 too, and is not kept.
+//   - `GET /dense/VERSION/lists/NAME`, `GET /dense/VERSION/files/HASH?from=A` | none | Which files of the dense
+//     cache give which chunks and pieces, and one of those from byte A on (package densewire). 404 if it has none.
 //   - `POST /rewind?rival=HEX`, signed by the log key | The origin and a size, a line each. | The size from which
 //     to upload.
 //   - `GET /ORIGIN-HASH/checkpoint`, `/ORIGIN-HASH/tile/...` | none | The tiled log, with the mirror's own

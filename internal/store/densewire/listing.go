@@ -3,6 +3,7 @@ package densewire
 import (
 	"context"
 	"io"
+	"net/http"
 	"time"
 
 	"meridian.example/cadastre/internal/base/fetch"
@@ -75,7 +76,7 @@ func (c *Client) listing(ctx context.Context, n *node, list string, plain [32]by
 	n.lists[list] = l
 	go func() {
 		defer close(l.done)
-		forms, err := n.readList(context.WithoutCancel(ctx), list) // Other readers share it.
+		forms, err := ReadList(context.WithoutCancel(ctx), n.client, n.url, list) // Other readers share it.
 		for _, f := range forms {
 			l.forms[f.Plain] = f
 		}
@@ -87,10 +88,11 @@ func (c *Client) listing(ctx context.Context, n *node, list string, plain [32]by
 	return l
 }
 
-func (n *node) readList(ctx context.Context, name string) ([]Form, error) {
+// ReadList asks the mirror at a URL for a list.
+func ReadList(ctx context.Context, client *http.Client, url, name string) ([]Form, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTime)
 	defer cancel()
-	body, err := fetch.Open(ctx, n.client, n.url+ListsPath+name)
+	body, err := fetch.Open(ctx, client, url+ListsPath+name)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@
 package densekeep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -55,6 +56,8 @@ type Keeper struct {
 	// made and failed go by a group's name. Only the goroutine that builds uses them.
 	made   map[string][]densewire.Form
 	failed map[string]failure
+	// size is that of the log when the present work began, or 0. A quick log would otherwise have its newest group coded for ever, and no other.
+	size uint64
 }
 
 // A failure says when a group may be tried again, and how much disk it had taken.
@@ -117,10 +120,13 @@ func (k *Keeper) Run(ctx context.Context) {
 
 // step deletes what is no longer wanted, and makes the newest group that is lacking. It reports false if there was none.
 func (k *Keeper) step(ctx context.Context) bool {
-	groups := k.mirror.plan()
+	size := k.mirror.Log.Size()
+	k.size = min(cmp.Or(k.size, size), size)
+	groups := k.mirror.plan(k.size)
 	k.recall(groups)
 	next := k.keepWhatFits(groups)
 	if next == nil {
+		k.size = 0
 		return false
 	}
 	forms, err := next.run(ctx)

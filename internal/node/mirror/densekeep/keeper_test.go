@@ -173,11 +173,11 @@ func TestDamageToTheCacheIsMended(t *testing.T) {
 			m.check(t.Context())
 		},
 		"a manifest rotted": func() {
-			logtest.Flip(t, m.dir.path(m.mirror.plan()[0].name+manifestSuffix), 0.5)
+			logtest.Flip(t, m.dir.path(m.mirror.plan(m.Size())[0].name+manifestSuffix), 0.5)
 			m.start(string(m.dir))
 		},
 		"it was killed while it wrote": func() {
-			logtest.Must(t, errors.Join(os.Remove(m.dir.path(m.mirror.plan()[1].name+manifestSuffix)), m.dir.write(".half-written", []byte("x"))))
+			logtest.Must(t, errors.Join(os.Remove(m.dir.path(m.mirror.plan(m.Size())[1].name+manifestSuffix)), m.dir.write(".half-written", []byte("x"))))
 			m.start(string(m.dir))
 		},
 	} {
@@ -272,7 +272,7 @@ func TestThePlanIsTheNewestFirstAndBounded(t *testing.T) {
 			m.bases = append(m.bases, &bases.Base{Tree: checkpoint.Tree{Size: chunks * segment.ChunkSize}, Pieces: []bases.Piece{{Kind: bases.State}}})
 		}
 		var firsts []uint64
-		for _, g := range m.mirror.plan() {
+		for _, g := range m.mirror.plan(m.Size()) {
 			firsts = append(firsts, g.first/segment.ChunkSize)
 		}
 		if !slices.Equal(firsts, c.want) {
@@ -302,4 +302,17 @@ func TestStrangersGetOnlyWhatIsListedAndCauseNoCoding(t *testing.T) {
 			t.Errorf("%s got %d, and not %d, and %d chunks were read", path, w.Code, want, m.reads.Load())
 		}
 	}
+}
+
+func TestALogThatGrowsQuicklyDoesNotKeepTheKeeperFromOlderGroups(t *testing.T) {
+	t.Parallel()
+	m := newMirror(t)
+	m.bases[0].Tree.Size = 0 // so that the log comes first
+	for steps := 0; m.step(t.Context()); steps++ {
+		if m.chunks = append(m.chunks, someChunks()[2]); steps > 2 {
+			t.Fatal("the keeper does not come to rest")
+		}
+	}
+	m.chunks = m.chunks[:2]
+	m.want("at rest", true, 0, 1)
 }

@@ -60,10 +60,10 @@ type piece []byte
 func (b piece) showTo(s *dense.Survey)                  { s.AddPiece(b) }
 func (b piece) encode(p *dense.Prelude) ([]byte, error) { return p.EncodePiece(b) }
 
-// plan returns the groups that are worth having, the newest first. Checks start at a base,
-// so those are the recent bases' states, and the log from the oldest base on.
-func (m Mirror) plan() (groups []*group) {
-	whole, size := m.Bases(), m.Log.Size()
+// plan returns the groups that are worth having in a log of some size, the newest first. Checks start
+// at a base, so those are the recent bases' states, and the log from the oldest base on.
+func (m Mirror) plan(size uint64) (groups []*group) {
+	whole := m.Bases()
 	if len(whole) == 0 {
 		return nil
 	}
