@@ -106,6 +106,9 @@ func TestTheBoardsIncidentEndsRightThroughItsFaultsAndUpdates(t *testing.T) {
 	if r.Base == 0 || !slices.Equal(r.StartedAt, []uint64{r.Base, r.Base, r.Base}) || r.Sitting == 0 || r.Sitter.Pulled == 0 {
 		t.Errorf("a check did not start at the base, or no sitting was timed: %+v", *r.BoardResult)
 	}
+	if r.Cache.Bytes == 0 || r.SittersCache.Bytes == 0 {
+		t.Errorf("the mirrors made no dense form of a base: %+v", *r.BoardResult)
+	}
 	if spare := r.Parties[len(r.Parties)-2]; spare.Name != "spare" || spare.Pulled == 0 || spare.PulledAfterFence != spare.Pulled {
 		t.Errorf("the spare did not start empty after the fence: %+v", spare)
 	}

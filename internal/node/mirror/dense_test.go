@@ -3,10 +3,10 @@ package mirror
 import (
 	"net/http"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/logtest"
@@ -21,7 +21,7 @@ func TestAMirrorWithABaseMakesAndServesItsDenseCache(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
-	f.save(logtest.Tiny(0, 0, segment.ChunkSize)...)
+	f.save(slices.Repeat(logtest.Mixed(1, 64), segment.ChunkSize/64)...)
 	folder := basestore.Folder(filepath.Join(f.config.Dir, basesDir))
 	b := basetest.Make(t, folder, 5, 0)
 	f.restart(func() { must(t, folder.AddVouches(basetest.Vouch(f.chain, b.ID(), 0, 1, 2))) })
@@ -30,10 +30,8 @@ func TestAMirrorWithABaseMakesAndServesItsDenseCache(t *testing.T) {
 	}
 	root, err := merkle.Root(f.leader.Log, segment.ChunkSize)
 	must(t, err)
-	client := densewire.NewClient(t.TempDir())
-	client.Add(f.url, fetch.NewRoute(fetch.Share(t.Context()), http.DefaultClient))
-	if client.Piece(t.Context(), 0, densewire.ListOfBase(b.ID()), b.PiecesOf(bases.State)[0]) == nil {
-		t.Error("it does not give the base's state")
+	if forms, err := densewire.ReadList(t.Context(), http.DefaultClient, f.url, densewire.ListOfBase(b.ID())); !fetch.IsAbsent(err) {
+		t.Errorf("for a state of random bytes it lists %v: %v", forms, err)
 	}
 	forms, err := densewire.ReadList(t.Context(), http.DefaultClient, f.url, densewire.ListOfChunk(0))
 	if err != nil || len(forms) != 1 || forms[0].Plain != root {

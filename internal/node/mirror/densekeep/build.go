@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/store/archive/segment"
@@ -20,9 +17,11 @@ import (
 const (
 	// The coding takes one core in coreShare, since writes wait for a mirror.
 	coreShare = 4
-	// mostWorkers bounds its memory. Each holds one chunk or piece.
-	mostWorkers = 8
+	// mostWorkers bounds its memory. Each codes one group, in about 250 MB.
+	mostWorkers = 4
 )
+
+func workers() int { return min(max(1, runtime.GOMAXPROCS(0)/coreShare), mostWorkers) }
 
 var errNoRoom = errors.New("the disk has no room to spare")
 
@@ -30,71 +29,71 @@ var errNoRoom = errors.New("the disk has no room to spare")
 type build struct {
 	*Keeper
 	group *group
-	// room is the bytes that it may write.
-	room    uint64
-	written atomic.Uint64
+	// room is the bytes that it and those beside it may still write, and written is its own part.
+	room    *atomic.Int64
+	written uint64
+
+	forms []densewire.Form
+	err   error
 }
 
 // run reads the group twice: for its prelude, and to code each item. The manifest is written last, so a crash leaves only files that nothing names.
-func (b *build) run(ctx context.Context) ([]densewire.Form, error) {
+func (b *build) run(ctx context.Context) error {
 	survey := new(dense.Survey)
-	err := b.each(ctx, 1, func(_ int, p plain) error {
+	err := b.each(ctx, func(_ item, p plain) error {
 		p.showTo(survey)
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	sent := survey.Prelude()
 	prelude, err := dense.ReadPrelude(sent)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	preludeFile, err := b.put(sent)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	forms := make([]densewire.Form, len(b.group.items))
-	err = b.each(ctx, min(max(1, runtime.GOMAXPROCS(0)/coreShare), mostWorkers), func(i int, p plain) error {
+	// Imports and junk gain nothing. Those go in the stored form, as does all of a group that saves less than its prelude takes.
+	saved := 0
+	err = b.each(ctx, func(it item, p plain) error {
 		coded, err := p.encode(prelude)
-		if err != nil {
-			return nil // It goes in the stored form.
+		gain := min(it.stored(), dense.MaxPlain) - len(coded)
+		if err != nil || gain <= 0 {
+			return nil
 		}
-		forms[i] = densewire.Form{Plain: b.group.items[i].hash, Prelude: preludeFile}
-		forms[i].Coded, err = b.put(coded)
+		file, err := b.put(coded)
+		b.forms, saved = append(b.forms, densewire.Form{Plain: it.hash, Prelude: preludeFile, Coded: file}), saved+gain
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	forms = slices.DeleteFunc(forms, func(f densewire.Form) bool { return f == densewire.Form{} })
-	return forms, b.dir.putManifest(b.group.name, forms)
+	if saved <= len(sent) {
+		b.forms = nil
+	}
+	return b.dir.putManifest(b.group.name, b.forms)
 }
 
-// each reads the items, in order if there is one worker. It skips those that are too large for the coding.
-func (b *build) each(ctx context.Context, workers int, do func(i int, p plain) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	var next atomic.Int64
-	for range workers {
-		group.Go(func() error {
-			buf := &segment.Buffer{Limit: dense.MaxPlain}
-			for i := int(next.Add(1) - 1); i < len(b.group.items); i = int(next.Add(1) - 1) {
-				if b.mirror.Free() < leaveFree {
-					return errNoRoom
-				}
-				began := time.Now()
-				p, err := b.group.items[i].read(buf)
-				if err == nil {
-					err = do(i, p)
-				}
-				if err != nil && !errors.Is(err, dense.ErrTooLarge) || !rest(ctx, time.Since(began)) {
-					return cmp.Or(ctx.Err(), err)
-				}
-			}
-			return nil
-		})
+// each reads the items in order. It skips those that are too large for the coding.
+func (b *build) each(ctx context.Context, do func(item, plain) error) error {
+	buf := &segment.Buffer{Limit: dense.MaxPlain}
+	for _, it := range b.group.items {
+		if b.mirror.Free() < leaveFree {
+			return errNoRoom
+		}
+		began := time.Now()
+		p, err := it.read(buf)
+		if err == nil {
+			err = do(it, p)
+		}
+		if err != nil && !errors.Is(err, dense.ErrTooLarge) || !rest(ctx, time.Since(began)) {
+			return cmp.Or(ctx.Err(), err)
+		}
 	}
-	return group.Wait()
+	return nil
 }
 
 // rest keeps to the coding's share on a machine with few cores. It reports false if ctx has ended.
@@ -107,7 +106,7 @@ func rest(ctx context.Context, worked time.Duration) bool {
 }
 
 func (b *build) put(file []byte) (densewire.File, error) {
-	if b.written.Add(uint64(len(file))) > b.room {
+	if b.written += uint64(len(file)); b.room.Add(-int64(len(file))) < 0 {
 		return densewire.File{}, errNoRoom
 	}
 	return b.dir.put(file)

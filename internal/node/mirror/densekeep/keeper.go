@@ -17,8 +17,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/densewire"
 )
@@ -29,6 +32,8 @@ const (
 	// leaveFree is the disk that the cache leaves. Bases and the index stop at half of it, so the cache yields to those too.
 	leaveFree = 2 << 30
 
+	// itemsAtOnce is about how many a worker codes before they are served.
+	itemsAtOnce = 2 * densewire.StrideChunks
 	// planEvery is the time between looks at the log, the bases and the disk.
 	planEvery = 10 * time.Second
 	// retryAfter is how long a group that failed is left alone.
@@ -43,6 +48,9 @@ type Mirror struct {
 	// Bases returns those of which it has every piece, and Piece one of those pieces, checked.
 	Bases func() []*bases.Base
 	Piece func(bases.Piece) ([]byte, error)
+	// ChunkBytes and PieceBytes return how much the stored form takes. If they cannot tell, that is math.MaxInt.
+	ChunkBytes func(n uint64, root merkle.Hash) int
+	PieceBytes func(bases.Piece) int
 	// Free returns the bytes that the disk can still take.
 	Free   func() uint64
 	Logger *slog.Logger
@@ -118,25 +126,32 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 }
 
-// step deletes what is no longer wanted, and makes the newest group that is lacking. It reports false if there was none.
+// step deletes what is no longer wanted, and makes the newest groups that are lacking. It reports false if there were none.
 func (k *Keeper) step(ctx context.Context) bool {
 	size := k.mirror.Log.Size()
 	k.size = min(cmp.Or(k.size, size), size)
 	groups := k.mirror.plan(k.size)
 	k.recall(groups)
-	next := k.keepWhatFits(groups)
-	if next == nil {
+	batch := k.keepWhatFits(groups)
+	if len(batch) == 0 {
 		k.size = 0
 		return false
 	}
-	forms, err := next.run(ctx)
-	if err == nil {
-		k.made[next.group.name] = forms
+	var building errgroup.Group
+	building.SetLimit(workers())
+	for _, b := range batch {
+		building.Go(func() error {
+			b.err = b.run(ctx)
+			return nil
+		})
 	}
-	// It counts as failed until the next step has found its files, or a folder that loses them would keep a core busy.
-	k.failed[next.group.name] = failure{time.Now().Add(retryAfter), next.written.Load()}
-	if err != nil && ctx.Err() == nil && !errors.Is(err, errNoRoom) {
-		k.mirror.Logger.Warn("cannot add to the dense cache for now, so readers on narrow links will take longer", "from entry", next.group.first, "cause", err)
+	_ = building.Wait() // Each has its own error.
+	for _, b := range batch {
+		// It counts as failed until the next step has found its files, or a folder that loses them would keep a core busy.
+		k.failed[b.group.name] = failure{time.Now().Add(retryAfter), b.written}
+		if b.err != nil && ctx.Err() == nil && !errors.Is(b.err, errNoRoom) {
+			k.mirror.Logger.Warn("cannot add to the dense cache for now, so readers on narrow links will take longer", "entry", b.group.first, "cause", b.err)
+		}
 	}
 	return true
 }
@@ -163,8 +178,9 @@ func (k *Keeper) recall(groups []*group) {
 	k.made, k.failed = made, failed
 }
 
-// keepWhatFits serves the newest groups that the disk has room for, and deletes all else. It returns the build of the first that is lacking, or nil.
-func (k *Keeper) keepWhatFits(groups []*group) (next *build) {
+// keepWhatFits serves the newest groups that the disk has room for, and deletes all else. It returns the builds of the first few that are lacking.
+func (k *Keeper) keepWhatFits(groups []*group) (batch []*build) {
+	batchRoom, batchItems := new(atomic.Int64), 0
 	room := k.mirror.Free()
 	for _, forms := range k.made {
 		room += bytesOf(filesOf(forms))
@@ -185,17 +201,18 @@ func (k *Keeper) keepWhatFits(groups []*group) (next *build) {
 			listed[g.list], manifests[g.name+manifestSuffix] = slices.Concat(forms, listed[g.list]), true
 			maps.Copy(s.files, files)
 		} else if !time.Now().Before(k.failed[g.name].retry) {
-			if s.pending++; next == nil {
-				next = &build{Keeper: k, group: g, room: bytes}
+			if s.pending++; batchItems < workers()*itemsAtOnce {
+				batch, batchItems = append(batch, &build{Keeper: k, group: g, room: batchRoom}), batchItems+len(g.items)
+				batchRoom.Add(int64(bytes))
 			}
 		}
 		room -= bytes
 	}
-	if next != nil {
-		next.room += room
-	}
+	batchRoom.Add(int64(room))
 	for name, forms := range listed {
-		s.lists[name] = densewire.MarshalList(forms)
+		if len(forms) > 0 {
+			s.lists[name] = densewire.MarshalList(forms)
+		}
 	}
 	k.served.Store(s)
 	for name := range k.dir.names() {
@@ -203,7 +220,7 @@ func (k *Keeper) keepWhatFits(groups []*group) (next *build) {
 			_ = os.RemoveAll(k.dir.path(name)) // The next step tries again.
 		}
 	}
-	return next
+	return batch
 }
 
 // check deletes the damaged files, so that their groups are made again.

@@ -1,10 +1,12 @@
 package densekeep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -54,6 +56,8 @@ type testMirror struct {
 	holes  merkle.Holes
 	bases  []*bases.Base
 	pieces basestore.Folder
+	// storedBytes has those of the chunks whose stored form is small.
+	storedBytes map[uint64]int
 	// disk is what the cache and the free space have between them.
 	disk uint64
 	// reads counts the chunks that were read, and beforeRead may fail each.
@@ -72,8 +76,10 @@ func newMirror(t *testing.T) *testMirror {
 func (m *testMirror) start(dir string) {
 	m.Keeper = New(dir, Mirror{
 		Log: m, Logger: slog.New(slog.DiscardHandler), Piece: m.pieces.Piece,
-		Bases: func() []*bases.Base { return slices.Clone(m.bases) },
-		Free:  func() uint64 { return m.disk - min(m.disk, m.onDisk()) },
+		ChunkBytes: func(n uint64, _ merkle.Hash) int { return cmp.Or(m.storedBytes[n], math.MaxInt) },
+		PieceBytes: func(bases.Piece) int { return math.MaxInt },
+		Bases:      func() []*bases.Base { return slices.Clone(m.bases) },
+		Free:       func() uint64 { return m.disk - min(m.disk, m.onDisk()) },
 	})
 }
 
@@ -315,4 +321,22 @@ func TestALogThatGrowsQuicklyDoesNotKeepTheKeeperFromOlderGroups(t *testing.T) {
 	}
 	m.chunks = m.chunks[:2]
 	m.want("at rest", true, 0, 1)
+}
+
+func TestWhatGainsNothingIsLeftToTheStoredForm(t *testing.T) {
+	t.Parallel()
+	m := newMirror(t)
+	m.settle()
+	forms, err := densewire.ParseList(m.served.Load().lists[densewire.ListOfChunk(0)])
+	logtest.Must(t, err)
+	m.storedBytes = map[uint64]int{0: int(forms[0].Coded.Length)}
+	m.start(t.TempDir())
+	m.settle()
+	m.want("with one chunk as small already", true, 1)
+	m.storedBytes[1] = int(forms[1].Coded.Length + forms[1].Prelude.Length)
+	m.start(t.TempDir())
+	m.settle()
+	if m.want("with a prelude that takes all the gain", true); m.settle() != 0 {
+		t.Error("it tries again")
+	}
 }

@@ -40,6 +40,8 @@ type item struct {
 	hash [sha256.Size]byte
 	// read returns it, checked against its hash, and valid until buf is used again.
 	read func(buf *segment.Buffer) (plain, error)
+	// stored returns the bytes of its stored form.
+	stored func() int
 }
 
 type plain interface {
@@ -71,7 +73,7 @@ func (m Mirror) plan(size uint64) (groups []*group) {
 	reach := (size - min(size, mostBack)) / bases.Stride * bases.Stride
 	first := max(reach, whole[len(whole)-1].Tree.Size)
 	for _, run := range runsOf(first/segment.ChunkSize, size/segment.ChunkSize) {
-		groups = append(groups, chunkGroup(m.Log, run[0], run[1]))
+		groups = append(groups, m.chunkGroup(run[0], run[1]))
 	}
 	for i, b := range whole {
 		if i == 0 || b.Tree.Size >= reach {
@@ -97,14 +99,16 @@ func runsOf(first, end uint64) (runs [][2]uint64) {
 }
 
 // chunkGroup leaves out the chunks with holes, which no reader fetches whole.
-func chunkGroup(log logstore.Source, first, end uint64) *group {
+func (m Mirror) chunkGroup(first, end uint64) *group {
 	var items []item
-	holes := log.Holes()
+	holes := m.Log.Holes()
 	for n := first; n < end; n++ {
-		root, err := log.Hash(segment.ChunkLevel, n) // It fails if the log has just been cut.
-		if err == nil && len(holes.Within(n*segment.ChunkSize, (n+1)*segment.ChunkSize)) == 0 {
-			items = append(items, item{root, func(buf *segment.Buffer) (plain, error) { return readChunk(log, n, root, buf) }})
+		root, err := m.Log.Hash(segment.ChunkLevel, n) // It fails if the log has just been cut.
+		if err != nil || len(holes.Within(n*segment.ChunkSize, (n+1)*segment.ChunkSize)) > 0 {
+			continue
 		}
+		read := func(buf *segment.Buffer) (plain, error) { return readChunk(m.Log, n, root, buf) }
+		items = append(items, item{root, read, func() int { return m.ChunkBytes(n, root) }})
 	}
 	return newGroup(densewire.ListOfChunk(first), first*segment.ChunkSize, items, uint64(len(items))*chunkBytes)
 }
@@ -128,10 +132,11 @@ func (m Mirror) stateGroup(b *bases.Base) *group {
 	var bytes uint64
 	for _, p := range b.PiecesOf(bases.State) {
 		bytes += uint64(p.Length) / 3
-		items = append(items, item{p.Hash, func(*segment.Buffer) (plain, error) {
-			read, err := m.Piece(p)
-			return piece(read), err
-		}})
+		read := func(*segment.Buffer) (plain, error) {
+			checked, err := m.Piece(p)
+			return piece(checked), err
+		}
+		items = append(items, item{p.Hash, read, func() int { return m.PieceBytes(p) }})
 	}
 	return newGroup(densewire.ListOfBase(b.ID()), b.Tree.Size, items, bytes)
 }
