@@ -18,12 +18,11 @@ import (
 type pieceMemory struct {
 	lastItems int
 	lastKey   []byte
-	// The last name that went by its step.
+	lastFloor entry.Stamp
+	// The family and start of the last name, and the rank of the last span.
 	family   number.Family
 	start    uint64
 	lastSpan int
-	// lastImport is the index of the last record with no stamp.
-	lastImport uint64
 	// recent are the signers, the latest first. Neighbours mostly have one holder, and so few keys.
 	recent [][4]byte
 }

@@ -19,6 +19,13 @@ const (
 	stampAsBefore
 )
 
+// The contexts of partSeen.
+const (
+	ofFloor = iota
+	ofField
+	ofNeighbour
+)
+
 // body writes an item's. A cell's stamps precede its index, which lies just after the latest of them.
 func (e *pieceEncoder) body(it item) {
 	c, context := &e.parsed, isCellContext+int(it.name.Kind)
@@ -29,21 +36,16 @@ func (e *pieceEncoder) body(it item) {
 	}
 	e.symbol(partKind, context, 1)
 	e.pick(partForm, 0, &e.forms, c.form)
-	if c.floor == (entry.Stamp{}) {
-		e.symbol(partKind, floorContext, stampNone)
-	} else {
-		e.symbol(partKind, floorContext, stampOwn)
-		e.stamp(0, c.floor)
-	}
+	e.floor(c.floor)
 	last, latest := c.floor, c.floor.Seen
 	for _, f := range c.fields {
 		like := slices.Index([]entry.Stamp{{}, c.floor, last}, f.stamp) + 1
 		if e.symbol(partKind, stampContext+fieldContext(f.name), byte(like)); like == stampOwn {
-			e.stamp(1, f.stamp)
+			e.stamp(ofField, f.stamp)
 		}
 		last, latest = f.stamp, max(latest, f.stamp.Seen)
 	}
-	e.entryIndex(c.index, latest)
+	e.number(partIndex, 0, c.index-latest)
 	e.signer(c.signer)
 	for _, f := range c.fields {
 		e.text(f.name, f.value)
@@ -58,10 +60,7 @@ func (d *pieceDecoder) body(b []byte, kind entry.Kind) []byte {
 		return closeLength(b, start)
 	}
 	flags, names := d.form(0)
-	var floor entry.Stamp
-	if d.symbol(partKind, floorContext) == stampOwn {
-		floor = d.stamp(0)
-	}
+	floor := d.floor()
 	last, latest := floor, floor.Seen
 	d.fields = d.fields[:0]
 	for len(names) > 0 && d.err == nil {
@@ -69,7 +68,7 @@ func (d *pieceDecoder) body(b []byte, kind entry.Kind) []byte {
 		f.name, names = cutName(names)
 		switch d.symbol(partKind, stampContext+fieldContext(f.name)) {
 		case stampOwn:
-			f.stamp = d.stamp(1)
+			f.stamp = d.stamp(ofField)
 		case stampFloor:
 			f.stamp = floor
 		case stampAsBefore:
@@ -80,7 +79,7 @@ func (d *pieceDecoder) body(b []byte, kind entry.Kind) []byte {
 		}
 		last, latest = f.stamp, max(latest, f.stamp.Seen)
 	}
-	index, signer := d.entryIndex(latest), d.signer()
+	index, signer := latest+d.number(partIndex, 0), d.signer()
 
 	b, cellStart := openLength(codec.AppendBool(b, false))
 	b = append(binary.AppendUvarint(floor.Append(append(b, flags)), index), signer[:]...)
@@ -90,22 +89,27 @@ func (d *pieceDecoder) body(b []byte, kind entry.Kind) []byte {
 	return closeLength(closeLength(b, cellStart), start)
 }
 
-// entryIndex writes that of a record's last write. A record with no stamp was imported, and probably with its neighbour.
-func (e *pieceEncoder) entryIndex(index, latest uint64) {
-	if latest > 0 {
-		e.number(partIndex, 0, index-latest)
-		return
+// floor writes a record's by the last one's if they are close, as they are when neighbours were imported or created together.
+func (e *pieceEncoder) floor(s entry.Stamp) {
+	const distance = 1 << 10
+	if zigzag(s.Seen-e.lastFloor.Seen) < distance {
+		e.symbol(partKind, floorContext, stampAsBefore)
+		e.near(partSeen, ofNeighbour, s.Seen, e.lastFloor.Seen)
+		e.near(partSeq, ofNeighbour, s.Seq, e.lastFloor.Seq)
+	} else {
+		e.symbol(partKind, floorContext, stampOwn)
+		e.stamp(ofFloor, s)
 	}
-	e.near(partIndex, 1, index, e.lastImport)
-	e.lastImport = index
+	e.lastFloor = s
 }
 
-func (d *pieceDecoder) entryIndex(latest uint64) uint64 {
-	if latest > 0 {
-		return latest + d.number(partIndex, 0)
+func (d *pieceDecoder) floor() entry.Stamp {
+	if last := d.lastFloor; d.symbol(partKind, floorContext) == stampAsBefore {
+		d.lastFloor = entry.Stamp{Seen: d.near(partSeen, ofNeighbour, last.Seen), Seq: d.near(partSeq, ofNeighbour, last.Seq)}
+	} else {
+		d.lastFloor = d.stamp(ofFloor)
 	}
-	d.lastImport = d.near(partIndex, 1, d.lastImport)
-	return d.lastImport
+	return d.lastFloor
 }
 
 // signer writes its place among the recent ones, or else 0 and its bytes.

@@ -142,7 +142,7 @@ func (s sampler) entries(first uint64, count int) (entries [][]byte) {
 
 func (s sampler) record() []byte {
 	at := s.Uint64N(1 << 20)
-	floor := oneOf(s, s.stamp(at), entry.Stamp{})
+	floor := oneOf(s, s.stamp(at), entry.Stamp{Seen: s.Uint64N(9)})
 	cell := append(binary.AppendUvarint(floor.Append([]byte{oneOf[byte](s, 1, 1, 1, 3, 0)}), oneOf(s, at+1, s.anySize())), s.bytes(1)[0], 0, 0, byte(s.IntN(3)))
 	other := s.stamp(at + 9)
 	for name, value := range s.fields().All() {

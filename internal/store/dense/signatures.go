@@ -83,7 +83,7 @@ const (
 	randomLast
 )
 
-// The contexts of partSigner: first how many keys the holder has, and then the opcode, for the count of signatures.
+// A key's context in partSigner is how many keys its holder has, up to manyKeys. That of the count of signatures is the opcode.
 const (
 	manyKeys   = 8
 	firstCount = manyKeys + 1
