@@ -162,7 +162,7 @@ Writes need a majority to answer the leader within 3.5 s at least now and then, 
 | A witness or mirror answers a call, before it is made again beside the first | 5 s | 4 round trips more |
 | No leader answers, before a change is refused | 2 s | 4 round trips more |
 | The same, or the leader says "not yet", once the last checkpoint is 5 s old | 750 ms | 4 round trips, unless a leader has said that writes have stopped |
-| No quorum, before the leader lets any other try | 5 s | 24 round trips more, or twice the last round |
+| No quorum, before the leader lets any other try | 5 s, or 8 if it has had one and no cosigner fails | 24 round trips more, or twice the last round |
 | A replica asks what the witnesses or the mirrors hold | 2 s, or 500 ms | Twice as long as the last try took, up to 20 s |
 
 Heartbeats wait behind a large entry on the same connection. So while its bytes arrive, a follower counts them as heartbeats, and tells the leader that it is alive.

@@ -12,4 +12,4 @@
 
 **Cost.** One more round trip, for a pause or hold at such a leader.
 
-**Still open.** The survey can take 2.5 of the request's 8 s, so mirrors that take over 5 s count as down. The pause is then in force, but not confirmed, and the refusal still blames an earlier change. `TestKnownIssueANewLeaderOfAFencedEpochConfirmsNoPauseAmongVerySlowMirrors` shows it with a mirror that takes 7 s.
+**A second fix.** The survey could take 2.5 of the request's 8 s, so mirrors that took over 5 s counted as down. They now get 8 s of their own, and the refusal names them. `TestANewLeaderOfAFencedEpochConfirmsAPauseAmongVerySlowMirrors` has a mirror that takes 7 s.

@@ -6,6 +6,6 @@
 
 **Cause.** The witnesses that are left show that more was saved, and the replica withholds every read until a copy returns.
 
-**Fix.** None yet. It could give proven lookups, which show their checkpoint and age, and withhold only RDAP and WHOIS. But [it cannot tell its disk from one that was rolled back](last-replica-two-rounds-behind-refuses-reads.md), and such a node must catch up before it answers. `TestOldDisksAnswerNoReadWhileTheMirrorIsDown` and `TestOldDiskGoesByFewerWitnessesThanAQuorum` hold it to that. So a fix must first decide between the two demands, or have the answer itself say that it is known to be behind.
+**Fix.** None yet. It could give proven lookups, which show their checkpoint and age, and withhold only RDAP and WHOIS. But [it cannot tell its disk from one that was rolled back](last-replica-two-rounds-behind-refuses-reads.md), and such a node must catch up before it answers. `TestOldDisksAnswerNoReadWhileTheMirrorIsDown` and `TestOldDiskGoesByFewerWitnessesThanAQuorum` hold it to that. [No design keeps both demands](../reads-at-a-start.md#what-nobody-can-tell).
 
 **Test.** `TestKnownIssueTheLastReplicaTwoRoundsBehindAnswersNoRead`. `TestTheLastReplicaTwoRoundsBehindShowsNoOldStateAndCatchesUpFromAMirror` keeps the checks of safety.

@@ -6,6 +6,6 @@
 
 **Cause.** A round takes two trips to the mirrors and two to the witnesses, and at most two rounds are open. The election and a repeated trip come on top.
 
-**Fix.** None yet. Allow three open rounds, or skip the wait for a copy while a spare replica has the round.
+**Fix.** None. [The count of trips](../limits-of-the-round.md#a-lost-leader-among-far-mirrors) gives 1.95 to 2.08 s before any load, and says what more open rounds would gain.
 
 **Test.** `TestKnownIssueUpdatesPassTwoSecondsAmongFarMirrors`, which was there already.

@@ -6,6 +6,6 @@
 
 **Cause.** Only an escrowed note that is at least as large releases a witness's vote. The round's entries are nowhere, so no rival gets votes.
 
-**Fix.** None yet. A statement from all mirrors, that they hold no such round and will escrow none, could release the votes. That changes the round, so it must pass the simulation first.
+**Fix.** None: [no statement that exists can release the votes safely](../limits-of-the-round.md#a-round-that-is-lost-with-all-its-copies). The refusal now names the upkeep that ends the stop (`TestTheRefusalAfterALostRoundNamesTheUpkeepThatEndsIt`).
 
 **Test.** `TestKnownIssueALostRoundWithAQuorumOfVotesStopsWrites`. The test that expected the stop is now `TestALostRoundWithAQuorumOfVotesIsSavedOnceOrNeverWhateverEndsTheWait`. It allows a rival to be saved, and then demands that the lost change never is.

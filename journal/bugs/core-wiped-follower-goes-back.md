@@ -10,6 +10,8 @@
 
 **Test.** `TestAFollowerWithANewOrOldDirectoryDoesNotPassOverTheWitnessesLastRound`.
 
-**Cost.** A follower that starts after the leader has died in mid-round, while the mirrors are down too, answers nothing until a mirror or a leader is back.
+**Cost.** It [can wait](restarted-follower-waits-after-a-kill-in-mid-round.md) after the leader has died in mid-round, while the mirrors are down too.
 
-**Still open.** If no quorum of witnesses is in reach either, such a follower answers from its upstreams, with a `problem`. To wait would silence every follower that restarts while the witnesses are down. `TestKnownIssueAFollowerWithoutItsFloorWaitsForTheWitnesses` shows it.
+**With no quorum of witnesses in reach,** such a follower still answered from its upstreams. One with no floor now waits for the witnesses or for every mirror (`TestAFollowerWithoutItsFloorWaitsForTheWitnesses`). A new follower pays for that: `TestKnownIssueANewFollowerAnswersNothingWhileAnEscrowedRoundIsInDoubt`. One that hears no cosigner gives no RDAP or WHOIS (`TestAFollowerThatHearsNoCosignerGivesNoRDAPOrWHOIS`).
+
+**Still open.** An old directory [looks like a sound one](../reads-at-a-start.md#what-nobody-can-tell), and gives proven answers: `TestKnownIssueAFollowerWithAnOldDirectoryGoesBackWhileNoCosignerAnswers`.

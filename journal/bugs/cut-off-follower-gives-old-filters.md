@@ -10,4 +10,6 @@
 
 **Test.** `TestAFollowerGivesFiltersInAnOutageOnlyWhileTheWitnessesVouchForIt`, seen failing.
 
-**Cost.** Filters stop while no quorum of witnesses answers, or while more have a later round than a quorum can spare, even if it was never saved. The first breaks P4, and is open: `TestKnownIssueAFollowerGivesNoFiltersWithoutAQuorumOfWitnesses`. A quorum of mirrors with no later round would show as well that the follower is current. That was not tried.
+**Cost.** Filters stop while no quorum of witnesses answers, or while more have a later round than a quorum can spare, even if it was never saved. The first broke P4, so [the word of every mirror](../reads-at-a-start.md) now does as well: `TestWithoutTheWitnessesAFollowerGivesFiltersOnTheWordOfEveryMirror`.
+
+**Still open.** If a mirror is silent too, or has a round that was never saved, nobody can show that the follower is current: `TestKnownIssueAFollowerGivesNoFiltersWhileAnEscrowedRoundIsInDoubt`.

@@ -97,3 +97,21 @@ func TestWithoutTheWitnessesAFollowerGivesFiltersOnTheWordOfEveryMirror(t *testi
 		}
 	}
 }
+
+func TestKnownIssueAFollowerThatNobodyVouchesForWaitsForWitnessesThatHang(t *testing.T) {
+	if silence, _, _ := (outage{witnesses: hangs, mirrored: 11, floor: 10}).after(t); silence > farLag {
+		t.Skipf("known issue: with --from, and an escrowed round that no upstream shows, it is silent for %v", silence)
+	}
+}
+
+func TestKnownIssueAFollowerGivesNoFiltersWhileAnEscrowedRoundIsInDoubt(t *testing.T) {
+	if _, _, isCutOff := (outage{witnesses: refuses, mirrored: 11, floor: 10, replicas: 3}).after(t); isCutOff {
+		t.Skip("known issue: the witnesses were lost in mid-round, and it takes itself for cut off")
+	}
+}
+
+func TestKnownIssueANewFollowerAnswersNothingWhileAnEscrowedRoundIsInDoubt(t *testing.T) {
+	if silence, _, _ := (outage{witnesses: refuses, mirrored: 11, replicas: 3}).after(t); silence >= time.Minute {
+		t.Skip("known issue: it cannot tell whether it served that round before it lost its directory")
+	}
+}
