@@ -157,7 +157,7 @@ Writes need a majority to answer the leader within 3.5 s at least now and then, 
 |---|---|---|
 | Between heartbeats | 50 ms | Half a round trip |
 | Silence before an election | 300 ms, or 25 ms after the leader's connection closes. It is 175 ms where rounds take 450 to 900 ms, if no heartbeat was missed in the last 10 s. Followers stand in turn, 50 ms apart. | 3 round trips |
-| Silent cosigners, before new writes are refused | 2 s | Twice the second longest of the last eight slow rounds, until a new round takes under 400 ms |
+| Silent cosigners, before new writes are refused | 2 s | Twice the second longest of the last eight slow rounds, until a new round takes under 400 ms; or two rounds by the last answers of a quorum that still answers |
 | No majority stores a command, before new writes are refused | 2 s | 4 round trips more, or twice the quicker of the last two, or ten slow syncs up to 35 s |
 | A witness or mirror answers a call, before it is made again beside the first | 5 s | 4 round trips more |
 | No leader answers, before a change is refused | 2 s | 4 round trips more |

@@ -10,4 +10,4 @@
 
 **Tests.** `TestWitnessesThatTurnSlowGetNoWriteRefusedOnceTheyHaveAnswered`, and for the rest `TestKnownIssueWitnessesThatTurnSlowGetWritesRefused`.
 
-**Cost.** A leader that has had a quorum resigns without evidence after 8 s, not 5. If an outage of under 15 s is followed by another before the next call, refusals can come up to a minute late.
+**Cost.** A leader that has had a quorum resigns without evidence after 8 s, not 5. The answers that end an outage of under 15 s look slow, so the leader asks again within 180 ms. If a second outage begins before that, refusals can come 30 s late.

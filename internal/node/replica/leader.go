@@ -89,7 +89,7 @@ func (l *leader) age() time.Duration { return time.Since(l.began) }
 func (l *leader) nextRound() error {
 	select {
 	case <-l.wake:
-	case <-time.After(lead.RefreshAfter):
+	case <-time.After(l.watch.RefreshIn()):
 		return nil
 	case u := <-l.upkeeps:
 		return l.openEpoch(u)

@@ -168,6 +168,15 @@ func (w *Watch) Saved(now, took time.Duration) {
 	}
 }
 
+// RefreshIn returns how long to stay idle before the next refresh. The answers that end an outage look
+// like those of slow cosigners, and would put off the refusals of the next outage until they are asked again.
+func (w *Watch) RefreshIn() time.Duration {
+	if w.took[1] > stallAfter {
+		return RoundInterval
+	}
+	return RefreshAfter
+}
+
 // CommitPatience returns how long a command may wait for a majority of the replicas before new changes are refused.
 // A quick command takes one sync of the replicas' disks, and so does a write to the leader's own.
 func (w *Watch) CommitPatience(roundTrip time.Duration, own Disk) time.Duration {

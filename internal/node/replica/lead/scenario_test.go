@@ -46,6 +46,8 @@ func (s *scene) do(command string, a scenario.Arguments) string {
 	case "saved":
 		s.watch.Saved(a.Time("at"), a.Time("at")-s.asked)
 		return ""
+	case "idle":
+		return fmt.Sprint("refresh in ", s.watch.RefreshIn())
 	case "seal":
 		return scenario.Those(map[string]bool{"recheck": s.watch.QuorumIsStale(a.Time("at"))})
 	case "voted":

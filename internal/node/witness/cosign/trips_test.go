@@ -186,3 +186,28 @@ func TestARoundTakesThreeTripsOrFourIfItWaitsForACopy(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRoundTimeGoesByAQuorumThatStillAnswers(t *testing.T) {
+	w := newEscrowWorld(t)
+	synctest.Test(t, func(t *testing.T) {
+		far := evenlyFar(t.Context(), w)
+		c := collector(t, w.chain, far.options(1))
+		defer c.Close()
+		for i, step := range []struct{ trip, least, most time.Duration }{
+			{6 * time.Second, 12 * time.Second, 40 * time.Second},
+			{toWitness, 2 * toWitness, 2 * time.Second},
+			{time.Hour, 0, 0},
+		} {
+			synctest.Wait()
+			for _, witness := range w.epoch.Config.Witnesses.Members {
+				far.trips[witness.Name] = step.trip
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 13*time.Second)
+			_, err := c.Await(ctx, far.begin(t, c, uint64(2+i)))
+			cancel()
+			if got := c.RoundTime(); got < step.least || got > step.most {
+				t.Errorf("with trips of %v, a round is taken to last %v: %v", step.trip, got, err)
+			}
+		}
+	})
+}
