@@ -37,8 +37,9 @@ func demandBefore(index uint64, id entry.HolderID, chain *trust.Chain, steps []k
 		}
 		ring.Open(epochs, step.Index)
 		change, asked := step.Change, rules.DemandIn(step.Change.Op)
-		isFresh := written < change.Stamp.Seen && change.Stamp.Seen <= step.Index && change.Context == signers.EpochAt(chain, step.Index).Context
-		if asked > demand || isFresh && !step.SetAside && mayLower(ring, step, demand) {
+		epoch := signers.EpochAt(chain, step.Index)
+		isFresh := written < change.Stamp.Seen && change.Stamp.Seen <= step.Index && change.Context == epoch.Context
+		if asked > demand || isFresh && !step.SetAside && mayLower(ring, epoch, step, demand) {
 			demand = asked
 		}
 		if code := change.Op.Code(); code == entry.CodeSetFields || code == entry.CodeEnrol {
@@ -49,12 +50,16 @@ func demandBefore(index uint64, id entry.HolderID, chain *trust.Chain, steps []k
 	return demand
 }
 
-// mayLower reports whether a step writes the demand and nothing else, with an editor's key and as many keys as are demanded.
-func mayLower(ring *keyring.Ring, step keyring.Step, demand int) bool {
+// mayLower reports whether a step writes the demand and nothing else, by an order, or with an editor's key and as many keys as are demanded.
+func mayLower(ring *keyring.Ring, epoch *trust.Epoch, step keyring.Step, demand int) bool {
 	set, ok := step.Change.Op.(*entry.SetFields)
 	if !ok || !slices.Equal(slices.Collect(maps.Keys(set.Fields.Map())), []string{routes.FieldThreshold}) {
 		return false
 	}
 	holder := ring.Holder()
+	// Before version 4 an order on any other field could outrank it, and so can such an order that it has not seen.
+	if holder.LastResort && signers.Quorum(epoch, step.Signers) && epoch.Config.Rules >= 4 && step.Change.Stamp.Seen > epoch.Record.Head.Size {
+		return true
+	}
 	return countSigned(holder, entry.RoleEdit, step.Signers) > 0 && countSigned(holder, entry.AllRoles, step.Signers) >= demand
 }

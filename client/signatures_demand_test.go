@@ -11,19 +11,27 @@ import (
 )
 
 func TestACopyIsJudgedByALowerDemandOnlyIfThatTookEffect(t *testing.T) {
-	for _, lowering := range []string{"sound", "stripped", "stale", "below the floor"} {
+	for _, lowering := range []string{"sound", "stripped", "stale", "below the floor", "an order", "half an order", "an outranked order"} {
 		r, alice := twoManagers(t)
 		set := func(name, value string) entry.Op {
 			return &entry.SetFields{Holder: alice, Fields: entry.Fields{}.With(name, value)}
 		}
 		lower := r.Change(set(routes.FieldThreshold, "1"), "ALICE", "second")
 		r.Do(set(routes.FieldThreshold, "2"), "ALICE", "second")
+		trustees := []string{"trustee-0", "trustee-1", "trustee-2", "trustee-3"}
 		if lowering != "stale" {
 			lower = r.Change(lower.Op, "ALICE", "second")
 		}
 		switch lowering {
 		case "stripped":
 			lower = resigned(lower, "ALICE").Change
+		case "an order":
+			lower = r.Change(lower.Op, trustees...)
+		case "half an order":
+			lower = r.Change(lower.Op, trustees[0], "ALICE")
+		case "an outranked order":
+			lower = r.Change(lower.Op, trustees...)
+			r.Do(set(routes.FieldThreshold, "2"), trustees...)
 		case "below the floor":
 			r.Do(set("descr", "any"), "ALICE")
 			r.Do(set("descr", ""), "ALICE")
@@ -37,13 +45,13 @@ func TestACopyIsJudgedByALowerDemandOnlyIfThatTookEffect(t *testing.T) {
 		stripped := resigned(whole, "ALICE").Change
 		r.Forge(stripped, stripped)
 		_, err := open(t, r.Trust, t.TempDir(), r.URL()).Submit(t.Context(), &client.Change{Change: whole})
-		if _, lacks := errors.AsType[*client.UndersignedError](err); lacks != (lowering != "sound") || !lacks && err != nil {
+		if _, lacks := errors.AsType[*client.UndersignedError](err); lacks != (lowering != "sound" && lowering != "an order") || !lacks && err != nil {
 			t.Errorf("after a lowering that is %s: %v", lowering, err)
 		}
 	}
 }
 
-func TestKnownIssueACopyIsJudgedByADemandThatAnOrderHasLowered(t *testing.T) {
+func TestNoCopyIsJudgedByADemandThatAnOrderHasLowered(t *testing.T) {
 	r, alice := twoManagers(t)
 	demand := func(keys string) entry.Op {
 		return &entry.SetFields{Holder: alice, Fields: entry.Fields{}.With(routes.FieldThreshold, keys)}
@@ -58,6 +66,6 @@ func TestKnownIssueACopyIsJudgedByADemandThatAnOrderHasLowered(t *testing.T) {
 	c := open(t, r.Trust, t.TempDir(), r.URL())
 	must(c.Submit(t.Context(), resigned(whole, "ALICE")))
 	if _, err := open(t, r.Trust, t.TempDir(), r.URL()).Submit(t.Context(), &client.Change{Change: whole}); err != nil {
-		t.Skipf("known issue: the saved copy has the one key that is demanded: %v", err)
+		t.Errorf("the saved copy has the one key that is demanded: %v", err)
 	}
 }

@@ -12,4 +12,5 @@
 
 **Cost.** The client's scan also keeps the changes that remove a party's fields.
 
-**Left.** After any other lowering, as by an order, the client still asks for the higher number (`TestKnownIssueACopyIsJudgedByADemandThatAnOrderHasLowered`).
+**Later.** An order counts too, on the same terms, if it was drafted in the epoch that saved it, under version 4 of the rules or later (`TestNoCopyIsJudgedByADemandThatAnOrderHasLowered`).
+After a lowering that may have failed, the client still asks for the higher number.
