@@ -22,19 +22,30 @@ type Awaited struct {
 // Awaited returns a noted change to what one of drafts is about, or nil. It passes over the note of request, the drafts'
 // own operations, and any change that was saved or written over before the draft was stamped, since its checks saw that.
 func (c *Client) Awaited(ctx context.Context, request entry.Hash, drafts ...*Change) (*Awaited, error) {
+	return c.awaited(ctx, request, drafts, drafts)
+}
+
+// AwaitedIn is Awaited for some changes of a bundle. It passes over the notes of all the others too.
+func (c *Client) AwaitedIn(ctx context.Context, b, some Bundle) (*Awaited, error) {
+	return c.awaited(ctx, entry.Hash{}, b, some)
+}
+
+func (c *Client) awaited(ctx context.Context, request entry.Hash, all, drafts []*Change) (*Awaited, error) {
 	noted, err := c.Pending().all()
 	if err != nil || len(noted) == 0 {
 		return nil, err
 	}
 	own := map[entry.ID]bool{}
-	for _, draft := range drafts {
+	for _, draft := range all {
 		own[draft.ID()] = true
 	}
 	for _, n := range noted {
 		if n.Path == c.Pending().Path(request) || own[n.ID()] {
 			continue
 		}
-		i := slices.IndexFunc(drafts, func(draft *Change) bool { return draft.Context == n.Context && crosses(draft.Op, n.Op) })
+		i := slices.IndexFunc(drafts, func(draft *Change) bool {
+			return draft.Context == n.Context && (crosses(draft.Op, n.Op) || c.refiles(ctx, n.Change.Change, draft.Op))
+		})
 		if i < 0 {
 			continue
 		}

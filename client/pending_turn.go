@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +22,15 @@ import (
 // a whole run of many changes, since a slow run's unsent changes could otherwise undo a later one.
 // If another has the turn, TakeTurn calls waiting once. It fails if that process shows no life for the client's timeout.
 func (p Pending) TakeTurn(ctx context.Context, waiting func()) (end func(), err error) {
+	return p.takeTurn(ctx, durable.Lock, waiting)
+}
+
+// ShareTurn is TakeTurn for callers who need not keep each other waiting.
+func (p Pending) ShareTurn(ctx context.Context, waiting func()) (end func(), err error) {
+	return p.takeTurn(ctx, durable.LockShared, waiting)
+}
+
+func (p Pending) takeTurn(ctx context.Context, take func(dir string) (io.Closer, error), waiting func()) (end func(), err error) {
 	if err := durable.Reporting.MkdirAll(p.dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -26,7 +38,7 @@ func (p Pending) TakeTurn(ctx context.Context, waiting func()) (end func(), err 
 	hasStopped := p.watchForLife()
 	// It polls, since a wait in flock cannot be ended.
 	for pauses := retry.Doubling(time.Millisecond, 50*time.Millisecond); ; {
-		lock, err := durable.Lock(p.dir)
+		lock, err := take(p.dir)
 		if err == nil {
 			_ = os.WriteFile(p.signOfLife(), nil, 0o600) // see showLife
 			ended := make(chan struct{})
@@ -49,18 +61,43 @@ func (p Pending) TakeTurn(ctx context.Context, waiting func()) (end func(), err 
 // TakeTurnAt is TakeTurn among those who would create the same record or contact. The leader lets one
 // key send changes without waiting for their outcomes, so it would mix two that each found nothing there.
 func (p Pending) TakeTurnAt(ctx context.Context, op entry.Op, waiting func()) (end func(), err error) {
-	var object string
-	switch op := op.(type) {
-	case *entry.RecordOp:
-		object = op.Name.String()
-	case *entry.AddContact:
-		object = op.Contact.Key.String()
-	default:
-		return func() {}, nil
-	}
+	return p.TakeTurnsAt(ctx, []entry.Op{op}, waiting)
+}
+
+// TakeTurnsAt is TakeTurnAt for several operations at once.
+func (p Pending) TakeTurnsAt(ctx context.Context, ops []entry.Op, waiting func()) (end func(), err error) {
 	// Objects share 256 locks, so that the memory does not grow.
-	p.dir = filepath.Join(p.dir+".turns", entry.Sum("cadastre/turn/v1\n", []byte(object)).String()[:2])
-	return p.TakeTurn(ctx, waiting)
+	locks := map[string]bool{}
+	for _, op := range ops {
+		var object string
+		switch op := op.(type) {
+		case *entry.RecordOp:
+			object = op.Name.String()
+		case *entry.AddContact:
+			object = op.Contact.Key.String()
+		default:
+			continue
+		}
+		locks[entry.Sum("cadastre/turn/v1\n", []byte(object)).String()[:2]] = true
+	}
+	var taken []func()
+	end = func() {
+		for _, end := range taken {
+			end()
+		}
+	}
+	waiting = sync.OnceFunc(waiting)
+	for _, name := range slices.Sorted(maps.Keys(locks)) { // in one order, so that no two callers wait for each other
+		at := p
+		at.dir = filepath.Join(p.dir+".turns", name)
+		endOne, err := at.TakeTurn(ctx, waiting)
+		if err != nil {
+			end()
+			return nil, err
+		}
+		taken = append(taken, endOne)
+	}
+	return end, nil
 }
 
 // signOfLife names an empty file. The directory's own time would not do, since every command's notes change that.

@@ -97,7 +97,7 @@ func overtakes(later, earlier entry.Op) bool {
 		earlier, ok := earlier.(*entry.SetThreshold)
 		return ok && earlier.Role == later.Role
 	case *entry.Erase:
-		return len((&entry.Change{Op: earlier}).Documents()) > 0
+		return slices.ContainsFunc((&entry.Change{Op: earlier}).Documents(), func(a entry.Attachment) bool { return a.Hash == later.Document })
 	}
 	laterKey, laterWrites := contactWritten(later)
 	earlierKey, earlierWrites := contactWritten(earlier)

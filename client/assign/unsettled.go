@@ -25,14 +25,20 @@ type UnsettledError struct {
 	// Changes are in the order of their stamps.
 	Changes []*client.Change
 	// Lasting are those of them that would remove or publish something which this file, with these options, could not put right.
+	// So are all those of a bundle, whose order and checks only its file has.
 	Lasting []*client.Change
 
-	batches []*client.Batch
+	// inBundle is one of those, or nil.
+	inBundle *client.Change
+	batches  []*client.Batch
 	// singles are those of the changes that a command sent by itself.
 	singles []*client.Change
 }
 
 func (u *UnsettledError) Error() string {
+	if u.inBundle != nil {
+		return fmt.Sprintf("a change in a bundle may still arrive, so submit that bundle again first: %s", u.inBundle.Op)
+	}
 	if len(u.Lasting) > 0 {
 		return fmt.Sprintf("%d earlier change(s) of unknown outcome would alter what this file cannot put right, such as: %s", len(u.Lasting), u.Lasting[0].Op)
 	}
@@ -42,51 +48,59 @@ func (u *UnsettledError) Error() string {
 // notes are what a client's memory has of changes whose outcome is unknown. They are read
 // before the registry, so that a change which is settled in between shows in one or the other.
 type notes struct {
-	batches []*client.Batch
-	singles []*client.Change
+	batches, bundles []*client.Batch
+	singles          []*client.Change
 }
 
 func readNotes(c *client.Client) (notes, error) {
 	batches, batchErr := c.Pending().Batches()
+	bundles, bundleErr := c.Pending().BatchesOf(client.OfBundle)
 	singles, singleErr := c.Pending().Changes()
-	return notes{batches, singles}, errors.Join(batchErr, singleErr)
+	return notes{batches, bundles, singles}, errors.Join(batchErr, bundleErr, singleErr)
 }
 
 // unsettled returns the noted changes to a holder's assignments, but for those that alter only what the file leaves alone.
 // A sync's step counts even then, if it is a deletion or its record is listed: this run would say that it keeps what that step takes.
 func (n notes) unsettled(holder entry.HolderID, found matching, rows []Row, options Options) *UnsettledError {
 	u := new(UnsettledError)
-	if len(n.batches)+len(n.singles) == 0 {
+	if len(n.batches)+len(n.bundles)+len(n.singles) == 0 {
 		return u
 	}
 	file := newSay(found, rows, options)
-	add := func(change *client.Change, ofSync bool) bool {
+	add := func(change *client.Change, kind client.BatchKind) bool {
 		op, ok := change.Op.(*entry.RecordOp)
 		if !ok || op.Holder != holder || op.Name.Kind != entry.KindAssignment {
 			return false
 		}
 		stated, leftAlone := file.over(op)
 		leftAlone = leftAlone || file.forbidsPublishing(op)
-		takesKept := ofSync && (op.Action == entry.CodeDeleteRecord || file.lists(op))
+		takesKept := kind == client.OfSync && (op.Action == entry.CodeDeleteRecord || file.lists(op))
 		if leftAlone && !stated && !takesKept {
 			return false
 		}
-		if u.Changes = append(u.Changes, change); leftAlone {
+		if kind == client.OfBundle {
+			u.inBundle = change
+		}
+		if u.Changes = append(u.Changes, change); leftAlone || kind == client.OfBundle {
 			u.Lasting = append(u.Lasting, change)
 		}
 		return true
 	}
-	for _, batch := range n.batches {
-		before := len(u.Changes)
-		for _, change := range batch.Changes {
-			add(&client.Change{Change: change, InDoubt: true}, true)
-		}
-		if len(u.Changes) > before {
-			u.batches = append(u.batches, batch)
+	addAll := func(batches []*client.Batch, kind client.BatchKind) {
+		for _, batch := range batches {
+			before := len(u.Changes)
+			for _, change := range batch.Changes {
+				add(&client.Change{Change: change, InDoubt: true}, kind)
+			}
+			if len(u.Changes) > before {
+				u.batches = append(u.batches, batch)
+			}
 		}
 	}
+	addAll(n.batches, client.OfSync)
+	addAll(n.bundles, client.OfBundle)
 	for _, change := range n.singles {
-		if add(change, false) {
+		if add(change, "") {
 			u.singles = append(u.singles, change)
 		}
 	}

@@ -8,6 +8,6 @@
 
 **Caused by a fix?** No. 0.18.0 does the same, and 7a3dfc0b was incomplete.
 
-**Idea for a fix.** Ask `Client.Awaited` about a bundle's creations that were never sent, in a sync's turn.
+**Fix.** `change submit` takes the turns and asks for awaited changes in one place, for each creation of a file that was never sent, be that one change or a bundle.
 
-**Test.** `TestKnownIssueABundleCreatesOverACreationOnItsWay`.
+**Test.** `TestNoBundleCreatesOverACreationOnItsWay`.

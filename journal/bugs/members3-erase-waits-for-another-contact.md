@@ -8,6 +8,6 @@
 
 **Caused by a fix?** Yes, by 7a3dfc0b.
 
-**Idea for a fix.** Compare the contacts' keys, as `refiles` does.
+**Fix.** An erasure writes over only the change that has its document. It waits for new details only of the same contact, as `refiles` tells. So it also no longer ends the note of another contact's change.
 
-**Test.** `TestKnownIssueAnErasureWaitsForAnotherContactsDetails`.
+**Test.** `TestAnErasureWaitsForNoOtherContactsDetails`.

@@ -8,6 +8,6 @@
 
 **Caused by a fix?** Yes, by 309a7783, whose journal names the cost but had not timed it.
 
-**Idea for a fix.** Let creations share the lock that a sync takes alone.
+**Fix.** Creations share the lock that a sync takes alone. Windows has no shared lock of a directory, so they still queue there. A creation still waits for a sync of any holder.
 
-**Test.** `TestKnownIssueCreationsOfDifferentRecordsCheckOneAtATime`.
+**Test.** `TestCreationsOfDifferentRecordsCheckAtOnce`.

@@ -8,6 +8,6 @@
 
 **Caused by a fix?** No. 0.18.0 does the same, and 7a3dfc0b was incomplete.
 
-**Idea for a fix.** Stop with status 3 at a noted change to the holder's assignments that is in a bundle, without sending it.
+**Fix.** The sync stops with status 3 at such a change, and never sends it, since only the bundle's file has its order and its checks. Submitting the bundle again, or `--afresh`, ends that.
 
-**Test.** `TestKnownIssueASyncMissesABundleOnItsWay`.
+**Test.** `TestASyncWaitsForABundleOnItsWay`.

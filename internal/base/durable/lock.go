@@ -12,12 +12,26 @@ var ErrLocked = errors.New("another process is using that directory; stop it fir
 
 // Lock keeps other processes from locking dir until the result is closed or
 // this process ends. It writes nothing. In a browser, each tab is a process.
-func Lock(dir string) (io.Closer, error) {
+func Lock(dir string) (io.Closer, error) { return lockDir(dir, alone) }
+
+// LockShared is Lock for holders who keep out only those of Lock. Off Unix they keep each other out too.
+func LockShared(dir string) (io.Closer, error) { return lockDir(dir, beside) }
+
+// A locking is a way to take a lock. Only waiting waits for it.
+type locking int
+
+const (
+	alone locking = iota
+	beside
+	waiting
+)
+
+func lockDir(dir string, mode locking) (io.Closer, error) {
 	d, err := open(dir, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
-	return take(d, false)
+	return take(d, mode)
 }
 
 // LockFile waits for the lock on a file, which it creates if need be. It is for
@@ -27,11 +41,11 @@ func LockFile(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return take(f, true)
+	return take(f, waiting)
 }
 
-func take(f *os.File, wait bool) (io.Closer, error) {
-	unlock, err := lockOpen(f, wait)
+func take(f *os.File, mode locking) (io.Closer, error) {
+	unlock, err := lockOpen(f, mode)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("locking %s: %w", f.Name(), err), f.Close())
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // lockOpen takes the Web Lock with the file's name. The browser frees it when its tab ends.
-func lockOpen(f *os.File, wait bool) (unlock func(), err error) {
+func lockOpen(f *os.File, mode locking) (unlock func(), err error) {
 	var release js.Value
 	keep := js.FuncOf(func(_ js.Value, args []js.Value) any {
 		release = args[0]
@@ -32,7 +32,7 @@ func lockOpen(f *os.File, wait bool) (unlock func(), err error) {
 		ended <- args[0]
 		return nil
 	})
-	js.Global().Get("navigator").Get("locks").Call("request", f.Name(), map[string]any{"ifAvailable": !wait}, hold).Call("then", end, end)
+	js.Global().Get("navigator").Get("locks").Call("request", f.Name(), map[string]any{"ifAvailable": mode != waiting}, hold).Call("then", end, end)
 	select {
 	case <-granted:
 		return sync.OnceFunc(func() {

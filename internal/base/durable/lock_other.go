@@ -8,6 +8,6 @@ import (
 	"os"
 )
 
-func lockOpen(*os.File, bool) (unlock func(), err error) {
+func lockOpen(*os.File, locking) (unlock func(), err error) {
 	return nil, fmt.Errorf("%w on this system: use the registry's page", errors.ErrUnsupported)
 }

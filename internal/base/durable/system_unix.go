@@ -13,11 +13,8 @@ import (
 // nonblocking keeps the opening of a pipe from waiting for a writer.
 const nonblocking = syscall.O_NONBLOCK
 
-func lockOpen(f *os.File, wait bool) (unlock func(), err error) {
-	how := syscall.LOCK_EX | syscall.LOCK_NB
-	if wait {
-		how = syscall.LOCK_EX
-	}
+func lockOpen(f *os.File, mode locking) (unlock func(), err error) {
+	how := [...]int{alone: syscall.LOCK_EX | syscall.LOCK_NB, beside: syscall.LOCK_SH | syscall.LOCK_NB, waiting: syscall.LOCK_EX}[mode]
 	for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
 		err = syscall.Flock(int(f.Fd()), how)
 	}

@@ -15,7 +15,7 @@ import (
 // nonblocking is not needed, since opening a pipe never waits here.
 const nonblocking = 0
 
-func lockOpen(f *os.File, wait bool) (unlock func(), err error) {
+func lockOpen(f *os.File, mode locking) (unlock func(), err error) {
 	var info windows.ByHandleFileInformation
 	handle := windows.Handle(f.Fd())
 	if err := windows.GetFileInformationByHandle(handle, &info); err != nil {
@@ -25,7 +25,7 @@ func lockOpen(f *os.File, wait bool) (unlock func(), err error) {
 		return lockName(fmt.Sprintf(`Global\cadastre-%08x-%08x%08x`, info.VolumeSerialNumber, info.FileIndexHigh, info.FileIndexLow))
 	}
 	var how uint32 = windows.LOCKFILE_EXCLUSIVE_LOCK
-	if !wait {
+	if mode != waiting {
 		how |= windows.LOCKFILE_FAIL_IMMEDIATELY
 	}
 	// Nobody else can read or write a locked byte, so it is one far beyond the end.

@@ -167,20 +167,17 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 				return err
 			}
 			sending.Allow(d.Bundle, keep, replace)
-			if d.isBundle {
-				return submitBundle(cmd, c, d.Bundle, given, args[0], flags.receipt, drop)
-			}
 			change := d.Bundle[0]
 			s := submission{cmd: cmd, client: c, change: change, request: change.ID(), file: args[0], receipt: flags.receipt}
-			if createsOnly(change.Keeps, change.Op) && !change.InDoubt && !replace {
-				endTurn, err := s.takeTurn(change.Op)
+			if !replace {
+				endTurn, err := s.takeTurnToCreate(d.Bundle)
 				if err != nil {
 					return err
 				}
 				defer endTurn()
-				if err := s.unlessAwaited(change, nil); err != nil {
-					return err
-				}
+			}
+			if d.isBundle {
+				return submitBundle(cmd, c, d.Bundle, given, args[0], flags.receipt, drop)
 			}
 			return s.run(precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, d.Bundle, drop)[0])
 		},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -33,18 +34,45 @@ type submission struct {
 	admitSyncs func()
 }
 
-// takeTurn keeps other creators of op's object waiting until end is called. A sync waits only until the change is noted, since it reads the notes.
-func (s *submission) takeTurn(op entry.Op) (end func(), _ error) {
+// takeTurn keeps other creators of the operations' objects waiting until end is called.
+// A sync waits only until admitSyncs is, which may be once the change is noted, since it reads the notes.
+func (s *submission) takeTurn(ops ...entry.Op) (end func(), _ error) {
 	ctx, pending := s.cmd.Context(), s.client.Pending()
-	endAt, err := pending.TakeTurnAt(ctx, op, func() {})
-	if record, ok := op.(*entry.RecordOp); err != nil || !ok || record.Name.Kind != entry.KindAssignment {
+	endAt, err := pending.TakeTurnsAt(ctx, ops, func() {})
+	if err != nil || !slices.ContainsFunc(ops, isOfAssignment) {
 		return endAt, err
 	}
-	if s.admitSyncs, err = pending.TakeTurn(ctx, func() {}); err != nil {
+	if s.admitSyncs, err = pending.ShareTurn(ctx, func() {}); err != nil {
 		endAt()
 		return nil, err
 	}
 	return func() { s.admitSyncs(); endAt() }, nil
+}
+
+func isOfAssignment(op entry.Op) bool {
+	record, ok := op.(*entry.RecordOp)
+	return ok && record.Name.Kind == entry.KindAssignment
+}
+
+// takeTurnToCreate takes the turn for those changes of a file that only create, and were never sent.
+// It fails if another change from this memory to the same thing may still arrive.
+func (s *submission) takeTurnToCreate(b client.Bundle) (end func(), _ error) {
+	var creations client.Bundle
+	var ops []entry.Op
+	for _, change := range b {
+		if createsOnly(change.Keeps, change.Op) && !change.InDoubt {
+			creations, ops = append(creations, change), append(ops, change.Op)
+		}
+	}
+	end, err := s.takeTurn(ops...)
+	if err != nil || len(creations) == 0 {
+		return end, err
+	}
+	earlier, err := s.client.AwaitedIn(s.cmd.Context(), b, creations)
+	if err = stopFor(earlier, err); err != nil {
+		end()
+	}
+	return end, err
 }
 
 // run sends the change. Objection is what the command's checks have against it, or nil.
@@ -74,8 +102,13 @@ func (s *submission) send(objection error) (client.Result, error) {
 // unlessAwaited returns failure, which may be nil, unless a change from this memory to the same thing as draft may still arrive.
 func (s *submission) unlessAwaited(draft *client.Change, failure error) error {
 	earlier, err := s.client.Awaited(s.cmd.Context(), s.request, draft)
+	return stopFor(earlier, errors.Join(failure, err))
+}
+
+// stopFor returns failure, which may be nil, or else says how to settle the earlier change.
+func stopFor(earlier *client.Awaited, failure error) error {
 	if earlier == nil {
-		return errors.Join(failure, err)
+		return failure
 	}
 	says := "nothing was sent"
 	if failure != nil {

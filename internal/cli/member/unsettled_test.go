@@ -1,12 +1,10 @@
 package member
 
 import (
-	"context"
-	"net/http"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/client"
 )
@@ -48,24 +46,49 @@ func TestNoRerunRevivesAWithdrawnSale(t *testing.T) {
 	}
 }
 
-func TestKnownIssueABundleCreatesOverACreationOnItsWay(t *testing.T) {
-	d := newDeskInItsDir(t)
-	d.lose("record create 10.1.1.0/24 netname=FIRST descr=First"+byAlice, false)
-	d.bundleOne("second.change", "record create 10.1.1.0/24 netname=SECOND")
-	if said, err := d.try("change submit second.change"); err == nil {
-		t.Skipf("known issue: the bundle does not wait for the first creation:\n%s", said)
+func TestNoBundleCreatesOverACreationOnItsWay(t *testing.T) {
+	const first = "record create 10.1.1.0/24 netname=FIRST descr=First"
+	for _, isBundled := range []bool{false, true} {
+		d := newDeskInItsDir(t)
+		send := first + byAlice
+		if isBundled {
+			d.bundleOne("first.change", first)
+			send = "change submit first.change"
+		}
+		d.lose(send, false)
+		d.bundleOne("second.change", "record create 10.1.1.0/24 netname=SECOND")
+		size := d.View().Tree.N
+		if said, err := d.try("change submit second.change"); !strings.Contains(said, "may still arrive") || d.View().Tree.N != size {
+			t.Fatalf("the bundle does not wait for the first creation: %v\n%s", err, said)
+		}
+		d.bundleOne("other.change", "record create 10.1.2.0/24 netname=OTHER")
+		d.must("change submit other.change")
+		d.must(send)
 	}
 }
 
-func TestKnownIssueASyncMissesABundleOnItsWay(t *testing.T) {
+func TestABundleOfCreationsDoesNotWaitForItself(t *testing.T) {
 	d := newDeskInItsDir(t)
-	d.must("record create 10.1.1.0/24 netname=KEPT" + byAlice)
-	d.bundleOne("edit.change", "record edit 10.1.1.0/24 netname=WRONG")
-	d.lose("change submit edit.change", false)
-	d.write("rows.csv", []byte("range,netname\n10.1.1.0/24,KEPT\n"))
-	size := d.View().Tree.N
-	if said, err := d.try("record sync ALICE rows.csv" + byAlice); err == nil && d.View().Tree.N == size {
-		t.Skipf("known issue: the sync is done while the edit can still arrive:\n%s", said)
+	d.must("record create 10.1.1.0/24 netname=FIRST --out one" + byAlice)
+	d.must("record create 10.1.2.0/24 netname=SECOND --out two" + byAlice)
+	d.must("change bundle one two --out both.change")
+	d.lose("change submit both.change", false)
+	d.must("change submit both.change")
+}
+
+func TestASyncWaitsForABundleOnItsWay(t *testing.T) {
+	for _, wayOn := range []string{"change submit edit.change", "record sync ALICE rows.csv --afresh" + byAlice} {
+		d := newDeskInItsDir(t)
+		d.must("record create 10.1.1.0/24 netname=KEPT" + byAlice)
+		d.bundleOne("edit.change", "record edit 10.1.1.0/24 netname=WRONG")
+		d.lose("change submit edit.change", false)
+		d.write("rows.csv", []byte("range,netname\n10.1.1.0/24,KEPT\n"))
+		size := d.View().Tree.N
+		if said, err := d.try("record sync ALICE rows.csv" + byAlice); err == nil || !strings.Contains(err.Error(), "bundle") || d.View().Tree.N != size {
+			t.Fatalf("the sync does not stop while the edit can still arrive: %v\n%s", err, said)
+		}
+		d.must(wayOn)
+		d.must("record sync ALICE rows.csv" + byAlice)
 	}
 }
 
@@ -80,40 +103,34 @@ func TestABundleHasOneNoteHoweverOftenItIsSubmitted(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnErasureWaitsForAnotherContactsDetails(t *testing.T) {
+func TestAnErasureWaitsForNoOtherContactsDetails(t *testing.T) {
 	d := newDeskInItsDir(t)
 	d.write("first", []byte("one address"))
 	d.write("second", []byte("another address"))
 	d.must("contact add ALICE leaver.key --details first" + byAlice)
-	d.lose("contact add ALICE joiner.key --details second"+byAlice, false)
-	said, err := d.try("contact erase ALICE leaver.key" + byAlice)
-	if strings.Contains(said, "may still arrive") {
-		t.Skipf("known issue: %v", err)
+	const join = "contact add ALICE joiner.key --details second" + byAlice
+	d.lose(join, false)
+	d.must("contact erase ALICE leaver.key" + byAlice)
+	if len(d.notesEnding(".change")) != 1 {
+		t.Error("the erasure has ended the note of the other contact's details")
 	}
-	if err != nil {
-		t.Fatal(said)
-	}
+	d.must(join)
 }
 
-func TestKnownIssueCreationsOfDifferentRecordsCheckOneAtATime(t *testing.T) {
+func TestCreationsOfDifferentRecordsCheckAtOnce(t *testing.T) {
 	d := newDesk(t)
 	other, err := client.Open(d.path("trust"), client.Options{Dir: d.path("memory"), Replicas: []string{d.down}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer other.Close()
-	var held atomic.Int64
-	d.behind(func(*http.Request) {
-		ctx, giveUp := context.WithCancel(t.Context())
-		defer giveUp()
-		if end, err := other.Pending().TakeTurn(ctx, giveUp); err == nil {
-			end()
-		} else {
-			held.Add(1)
-		}
-	})
-	// If creations come to share this turn, test instead that two of them are in their checks at once.
-	if d.must("record create 10.1.1.0/24 netname=MINE" + byAlice); held.Load() > 0 {
-		t.Skipf("known issue: a creation holds the turn that every other needs through %d request(s)", held.Load())
+	end, err := other.Pending().ShareTurn(t.Context(), func() {}) // as another creation has it during its checks
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer end()
+	ended := time.AfterFunc(time.Minute, end)
+	if d.must("record create 10.1.1.0/24 netname=MINE" + byAlice); !ended.Stop() {
+		t.Error("a creation waits for the checks of another record")
 	}
 }
