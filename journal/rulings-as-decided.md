@@ -34,9 +34,20 @@ What `"irregular": "void"` undoes is in no file, so the replay notes it, and a k
 
 Two wrong guesses. To mark a theft as postponed whenever any tried ruling began it earlier made a second run of `rule` write another file than the first; a start that its own file already had is now left alone. And a theft that is taken back must take its `"disowned"` entries along, or the repeated dispute voids them by name.
 
-A retracted void bars only a void by name, since a change may also fall with a theft (b0e9f35e). That mended two finds, and caused two. The ledger does not know why a void was taken back, so a later start that would bring one back is refused by `recover`, which asks.
+A retracted void bars only a void by name, since a change may also fall with a theft (b0e9f35e). That mended two finds, and caused two.
+
+## The third fix notes why
+
+The ledger did not know why a void was taken back, and it guessed when. Three facts replace the guesses.
+
+- **What stayed.** A retracted void names the thefts of the ruling that replaced it. A file does not say who signed an entry, but a dispute does, so `Spared` can then tell a void that gave way to a theft from one that went to let the entry stand. A theft that is dated by a time, or a note of 0.19.0, tells nothing, and the dispute is `OVERRULED` with the flag that decides.
+- **When a disowned entry was let go.** That is when it leaves `"disowned"`, in whatever order the edits come. While a file still lists it before the start, the file fits no log and decides nothing.
+- **What `recover` refused.** Where a refused file contradicts an earlier one, it asked a question and decided nothing.
+
+Weighed and not built: to ask the replay whether the entry still fell (a side file's audit would answer for the real one), one flag for "some theft began earlier" (true in every incident), and the thefts in each retraction (voids times thefts; they are stored once).
 
 Not guarded: `"genuine"` and `"disowned"` may be deleted from a theft that otherwise stays, and a `--take-back` of only some of one ruling's lost decisions is not remembered.
+A stale copy that lacks a disowned entry counts as letting it go, which at worst makes its dispute `OVERRULED` after a later start.
 
 ## Options that lost
 

@@ -4,5 +4,5 @@
 - **How it showed.** With writes stopped, an exception was deleted by mistake. `recover --wait` ended, and said "To keep them, give --ruling a file that has every decision". The file as it had been was refused too, for losing `undone:KEY@X` (2 of 2). No file has both decisions. The second refusal offers a `--take-back`.
 - **Cause.** `Given.Note` notes a ruling as tried before `checkTried` refuses it.
 - **Did a fix cause it?** Yes, the guard on tried decisions: 0.18.0 redrafts both times.
-- **Idea for a fix.** Do not note a ruling that `recover` refuses for a loss, or let the earlier ruling come back without a flag.
-- **Test.** e2e/rulings `TestKnownIssueARefusedSlipKeepsTheRulingFromBeingPutBack`.
+- **Fix.** The note of a ruling that `recover` refuses has the subjects of the refusal. On those it is a question, which either the flag or the earlier file answers. Its other decisions are guarded as before.
+- **Test.** e2e/rulings `TestARulingCanBePutBackAfterARefusedSlip`.

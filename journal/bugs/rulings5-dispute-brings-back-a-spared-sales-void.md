@@ -4,6 +4,5 @@
 - **How it showed.** The trustees voided the real sale X, and took that back, so that X stood. The seller's dispute, with a theft from X and `--not-mine X`, was then accepted with exit 0 and no `OVERRULED`. The trustees moved the start past X with `rule --stolen`. That voided X by name, and exited 0. `recover` asked for no `--take-back no-void:X`, and undid the sale (2 of 2). Without `--not-mine X`, the sale stands.
 - **Cause.** `Disown` notes X whatever was taken back, and `setStart` turns the note into a void without asking the ledger. The ledger does not tell a void that gave way to a theft from one that was dropped to let X stand.
 - **Did a fix cause it?** Yes, b0e9f35e. Before it, the dispute is `OVERRULED` (exit 6), and the later start lets X stand.
-- **Idea for a fix.** Record in the retraction whether the entry still fell under the new file. Only then let a dispute note it.
-- **Test.** e2e/rulings `TestKnownIssueADisputeBringsBackTheVoidOfASparedSale`.
-- **So far.** The later start no longer lifts the retraction, so `recover` refuses that ruling, and asks for `--take-back no-void:X`. The dispute is still not shown as `OVERRULED`, and the file still gains the void.
+- **Fix.** A retracted void has the thefts that stayed beside it. A dispute knows which keys signed X, and notes X only if those thefts took it. Otherwise it is `OVERRULED`.
+- **Test.** e2e/rulings `TestNoDisputeBringsBackTheVoidOfASparedSale`.

@@ -15,6 +15,14 @@ func (s *inquest) undoes(index string) bool {
 	return site.Must(findings.Read(s.AuditDir)).Skipped(indexOf(index)) != nil
 }
 
+// wantNoLoss checks that a recovery would take the ruling's file with no --take-back.
+func (s *inquest) wantNoLoss() {
+	s.Helper()
+	if out, _ := s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling); strings.Contains(out, "--take-back") {
+		s.Fatalf("the ruling is said to lose a decision:\n%s", out)
+	}
+}
+
 func TestAVoidThatBecameATheftBarsNoDispute(t *testing.T) {
 	s := newInquest(t)
 	first, second := s.sell(s.sellersKey), s.sell(s.sellersKey)
@@ -31,6 +39,7 @@ func TestAVoidThatBecameATheftBarsNoDispute(t *testing.T) {
 	if isOverruled, stands := strings.Contains(out, "OVERRULED"), !s.undoes(first); isOverruled || stands {
 		t.Fatalf("a dispute that agrees with the ruling is overruled (%t), and a later start lets the disowned sale stand (%t)", isOverruled, stands)
 	}
+	s.wantNoLoss()
 }
 
 func TestNoDisputeVoidsWhatWasTakenOutOfDisownedInASecondEdit(t *testing.T) {
@@ -51,7 +60,7 @@ func TestNoDisputeVoidsWhatWasTakenOutOfDisownedInASecondEdit(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARefusedSlipKeepsTheRulingFromBeingPutBack(t *testing.T) {
+func TestARulingCanBePutBackAfterARefusedSlip(t *testing.T) {
 	s := newInquest(t)
 	theft, honest := s.sell(s.sellersKey), s.sell(s.sellersKey)
 	except := func(indexes ...uint64) {
@@ -64,7 +73,7 @@ func TestKnownIssueARefusedSlipKeepsTheRulingFromBeingPutBack(t *testing.T) {
 	except()
 	s.wantRecovery(1, "--take-back", "--ruling", s.ruling)
 	except(indexOf(honest))
-	if out, _ := s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling); strings.Contains(out, "--take-back") {
-		t.Skipf("known issue: the ruling as it was loses a decision of the file that recover refused")
-	}
+	s.wantNoLoss()
+	except()
+	s.wantRecovery(1, "--take-back", "--ruling", s.ruling)
 }

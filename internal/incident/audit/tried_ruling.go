@@ -31,6 +31,8 @@ type TriedRuling struct {
 	File  string       `json:"file,omitempty"`
 	// Epoch, if an audit tried it, is the one that it would end.
 	Epoch uint64 `json:"epoch,omitempty"`
+	// Refused has the subjects of what a recovery refused it for losing. There it is no decision, but an open question.
+	Refused []string `json:"refused,omitempty"`
 	// Earlier are the rulings that have some decision which each later one loses.
 	Earlier []TriedRuling `json:"earlier,omitempty"`
 	remembered
@@ -42,7 +44,7 @@ type remembered struct {
 	Irregular []findings.Decision `json:"irregular,omitzero"`
 	// Undone has the entries that a replay voided by such a decision, which no file shows.
 	Undone []rules.Stretch `json:"undone,omitempty"`
-	// TakenBack is changed only by a person's own flag, and never by a file or a dispute.
+	// TakenBack is lifted only by a person's own flag, and never by a file or a dispute.
 	TakenBack ruling.TakenBack `json:"retracted,omitempty"`
 }
 
@@ -102,7 +104,8 @@ func (t TriedRuling) rulings() []TriedRuling {
 func (t TriedRuling) lostBy(d ruling.Draft, epochs []rules.Epoch) []ruling.Item {
 	switch {
 	case t.Draft.RulesOnChanges():
-		return d.Loses(t.Draft.Beyond(epochs))
+		isRefused := setOf(t.Refused)
+		return slices.DeleteFunc(d.Loses(t.Draft.Beyond(epochs)), func(it ruling.Item) bool { return isRefused[it.Subject()] })
 	case t.Digest == verdictDigest(d) || t.Digest == d.Digest(): // the last, if progress stands in
 		return nil
 	}
@@ -154,6 +157,8 @@ type Given struct {
 	TakeBack  []string
 	// Amended, if set, is what a command has made Draft of. Only its flags can have reversed a retraction, since disputes heed those.
 	Amended *ruling.Draft
+	// RefusesLoss says that the command stops at a loss, and asks for the file that has every decision.
+	RefusesLoss bool
 	// Certified are the epochs so far.
 	Certified []rules.Epoch
 	// Log, which may be nil, is told if a damaged note is replaced.
@@ -176,11 +181,14 @@ func (g Given) named(last TriedRuling) map[string]bool {
 		for _, r := range last.TakenBack.ReversedBy(g.Amended) {
 			had[r.Name] = true
 		}
-		decided := g.Amended.Decisions()
 		for _, r := range last.TakenBack.ReversedBy(&g.Draft) {
-			// A later start voids what was disowned. Only a person knows whether that void was taken back to spare the change.
-			isDisputes := r.Void != nil && decided[*r.Void] == findings.Void
-			named[r.AsDecision().Name] = !had[r.Name] && !isDisputes
+			named[r.AsDecision().Name] = !had[r.Name]
+			// A later start voids what is noted as disowned, and a file from before the sparing may have that note.
+			if r.Void != nil {
+				if keys := g.Amended.DisownedWith(*r.Void); len(keys) > 0 && last.TakenBack.Spared(*r.Void, keys) {
+					named[r.AsDecision().Name] = false
+				}
+			}
 		}
 	}
 	return named
@@ -207,6 +215,7 @@ func (g Given) after(last TriedRuling) TriedRuling {
 		if len(lost) > 0 {
 			m.TakenBack = m.TakenBack.With(old.Draft.Beyond(g.Certified), g.Draft)
 		}
+		m.TakenBack = m.TakenBack.WithoutDisowned(old.Draft.Beyond(g.Certified), g.Draft)
 	}
 	m.TakenBack.MarkPostponed(&g.Draft)
 	for _, decision := range []findings.Decision{findings.Keep, findings.Void} {
@@ -234,6 +243,11 @@ func (g Given) after(last TriedRuling) TriedRuling {
 		next.Earlier = open[:n-1]
 	}
 	next.remembered = m
+	if g.RefusesLoss && g.Draft.RulesOnChanges() {
+		for _, it := range next.LostBy(g.Draft, g.Certified) {
+			next.Refused = append(next.Refused, it.Subject())
+		}
+	}
 	return next
 }
 

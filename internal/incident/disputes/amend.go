@@ -121,7 +121,8 @@ func (all Statements) CautionIfOverruled(draft *ruling.Draft, step Step) (overru
 			} else if decisions[change.Index] == findings.Keep {
 				found = append(found, fmt.Sprintf("the ruling keeps entry %d: give --void %[1]d if this file is right, or else --except for it", change.Index))
 			} else if decisions[change.Index] == "" && step.TakenBack.BarsVoid(change.Index) {
-				found = append(found, fmt.Sprintf("the trustees took back the undoing of entry %d: give --void %[1]d if this file is right, or else leave the file out", change.Index))
+				found = append(found, fmt.Sprintf("the trustees took back the undoing of entry %d: give --void %[1]d if this file is right, "+
+					"or else leave the file out, and give --except for it if a theft now takes it", change.Index))
 			}
 		}
 		for _, index := range st.Confirmed {

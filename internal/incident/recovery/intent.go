@@ -91,7 +91,7 @@ func (q *request) updateIntent(o *Options) error {
 		return err
 	}
 	dir, orProgress := string(q.view.dir), !q.view.dir.has(FenceFile)
-	given := audit.Given{Draft: q.intent.Ruling, File: o.RulingFile, Irregular: q.irregular, TakeBack: o.TakeBack, Certified: q.view.chain.Effects(), Log: o.Log}
+	given := audit.Given{Draft: q.intent.Ruling, File: o.RulingFile, Irregular: q.irregular, TakeBack: o.TakeBack, RefusesLoss: true, Certified: q.view.chain.Effects(), Log: o.Log}
 	given.Draft.Irregular = q.fileDecides()
 	if q.tried, err = audit.ReadTriedRuling(dir, orProgress); q.ruling != nil || err == nil && (q.irregular != "" || len(o.TakeBack) > 0) {
 		q.tried, err = given.Note(dir, orProgress)

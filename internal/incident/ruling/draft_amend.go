@@ -129,7 +129,7 @@ type Disowned struct {
 
 // Disown decides against those of some changes that the draft does not keep, and returns the voids that this takes. Every client
 // fetches a ruling, so a change that falls with its keys' thefts gets no void, but a note in case a start moves past it.
-// It adds no void that was taken back.
+// It adds no void that was taken back, and no note that would bring back the void of a spared change.
 func (d *Draft) Disown(changes []Disowned, takenBack TakenBack) (voids []rules.Void) {
 	decisions := d.Decisions()
 	for _, change := range changes {
@@ -143,7 +143,7 @@ func (d *Draft) Disown(changes []Disowned, takenBack TakenBack) (voids []rules.V
 			if !takenBack.BarsVoid(change.Index) {
 				voids = append(voids, change.Void)
 			}
-		default:
+		case !takenBack.Spared(change.Index, change.Keys):
 			for _, key := range change.Keys {
 				if theft := d.TheftOf(key); !slices.Contains(theft.Disowned, change.Index) {
 					theft.Disowned = append(theft.Disowned, change.Index)
@@ -153,6 +153,16 @@ func (d *Draft) Disown(changes []Disowned, takenBack TakenBack) (voids []rules.V
 	}
 	d.AddVoids(voids...)
 	return voids
+}
+
+// DisownedWith returns the keys whose thefts note an entry as disowned.
+func (d *Draft) DisownedWith(index uint64) (keys []sig.PublicKey) {
+	for _, theft := range d.Stolen {
+		if slices.Contains(theft.Disowned, index) {
+			keys = append(keys, theft.Key)
+		}
+	}
+	return keys
 }
 
 // Confirm excepts from a key's theft, wherever that begins, those of some changes that the draft has not decided against.

@@ -19,6 +19,19 @@ type Item struct {
 	Says string `json:"says"`
 }
 
+// Subject is the same for a decision, its taking back, and any decision that no file can have beside it.
+func (it Item) Subject() string {
+	name := strings.TrimPrefix(it.Name, "no-")
+	switch kind, rest, _ := strings.Cut(name, ":"); kind {
+	case "undone", "except":
+		return rest
+	case "stolen":
+		key, _, _ := strings.Cut(rest, "@")
+		return key
+	}
+	return name
+}
+
 func entryItem(name, says string, index uint64) Item {
 	return Item{fmt.Sprint(name, index), fmt.Sprintf(says, index)}
 }

@@ -1,9 +1,9 @@
 package ruling
 
 import (
+	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -12,7 +12,7 @@ import (
 // holds against a file or a dispute that does the same under another name. See journal/rulings-as-decided.md.
 type TakenBack []Retraction
 
-// A Retraction is of one decision. Just one of Theft, Stretch, Void, Keep and Except is set.
+// A Retraction is of one decision. Just one of Theft, Stretch, Void, Keep, Except and Starts is set.
 type Retraction struct {
 	Item
 	// Theft may begin no earlier than Start, or not at all if that is nil.
@@ -24,6 +24,11 @@ type Retraction struct {
 
 	// Void may not be voided by name. It may still fall with a theft, which is a decision of its own.
 	Void *uint64 `json:"void,omitempty"`
+	// Beside names the item with the Starts of the thefts that stayed when Void went, which retracts nothing itself.
+	// They tell a void that gave way to a theft from one that went to spare its entry.
+	Beside string        `json:"beside,omitempty"`
+	Starts []rules.Theft `json:"starts,omitempty"`
+
 	Keep *uint64 `json:"keep,omitempty"`
 	// Except is from the theft of Key.
 	Except *uint64       `json:"except,omitempty"`
@@ -77,6 +82,21 @@ func (all TakenBack) BarsVoid(index uint64) bool {
 	return slices.ContainsFunc(all, func(r Retraction) bool { return r.Void != nil && *r.Void == index })
 }
 
+// Spared reports whether the void of an entry was taken back, and may have left it standing.
+// It did not, if the ruling then had the thefts of all these keys, with which the entry falls.
+func (all TakenBack) Spared(index uint64, keys []sig.PublicKey) bool {
+	i := slices.IndexFunc(all, func(r Retraction) bool { return r.Void != nil && *r.Void == index })
+	if i < 0 {
+		return false
+	}
+	beside := slices.IndexFunc(all, func(r Retraction) bool { return r.Name == all[i].Beside })
+	return beside < 0 || len(keys) == 0 || slices.ContainsFunc(keys, func(key sig.PublicKey) bool {
+		return !slices.ContainsFunc(all[beside].Starts, func(t rules.Theft) bool {
+			return t.Key == key && t.From <= index && !slices.Contains(t.Except, index)
+		})
+	})
+}
+
 // BarsException reports whether a dispute may not spare an entry.
 func (all TakenBack) BarsException(index uint64) bool {
 	return slices.ContainsFunc(all, func(r Retraction) bool { return r.Except != nil && *r.Except == index })
@@ -89,9 +109,6 @@ func (all TakenBack) With(old, d Draft) TakenBack {
 		theft := d.earliestTheftOf(was.Key)
 		if theft == nil || theft.postpones(&was) {
 			added = append(added, Retraction{Item: was.item(), Theft: was.start(), Start: theft.start()})
-			for _, index := range was.Disowned { // or else its dispute would now void it by name
-				added = append(added, Retraction{Item: DraftVoid{Index: &index}.item(), Void: &index})
-			}
 		}
 		if theft != nil {
 			for _, index := range theft.takenOf(slices.Concat(was.Genuine, was.Except)) {
@@ -108,23 +125,44 @@ func (all TakenBack) With(old, d Draft) TakenBack {
 	if was, s := old.VoidIrregular, d.VoidIrregular; was != nil && (s == nil || s.First > was.First || s.End < was.End) {
 		added = append(added, Retraction{Item: stretchItem(was), Stretch: was, Left: s})
 	}
-	// d still has these.
-	added = added.without(added.ReversedBy(&d))
-	falls := d.fallingAsDisowned()
-	added = slices.DeleteFunc(added, func(r Retraction) bool { return r.Void != nil && falls[*r.Void] })
-	return slices.Concat(all.without(added), added)
+	return all.adding(added, d)
 }
 
-// fallingAsDisowned returns the disowned changes that no start is known to have passed.
-func (d *Draft) fallingAsDisowned() map[uint64]bool {
-	falls := map[uint64]bool{}
-	decisions := d.Decisions()
-	for _, theft := range d.Stolen {
-		for _, index := range theft.Disowned {
-			falls[index] = falls[index] || decisions[index] == findings.Void && (theft.From == nil || *theft.From <= index)
+// WithoutDisowned adds that a person has taken some changes out of "disowned", or their dispute could void them by name
+// once the start has passed them. One that d still lists is undecided, and d fits no log if that one would stand.
+func (all TakenBack) WithoutDisowned(old, d Draft) TakenBack {
+	var added TakenBack
+	for _, was := range old.Stolen {
+		left := was.Disowned
+		if theft := d.earliestTheftOf(was.Key); theft != nil {
+			left = without(left, setOf(slices.Concat(theft.Disowned, theft.Except)))
+		}
+		for _, index := range left {
+			added = append(added, Retraction{Item: DraftVoid{Index: &index}.item(), Void: &index})
 		}
 	}
-	return falls
+	return all.adding(added, d)
+}
+
+// adding adds those of some retractions that d heeds.
+func (all TakenBack) adding(added TakenBack, d Draft) TakenBack {
+	added = added.without(added.ReversedBy(&d))
+	beside := Retraction{Item: Item{Name: fmt.Sprintf("beside:%.16s", (&Draft{Stolen: d.Stolen}).Digest())}}
+	for _, theft := range d.Stolen {
+		if theft.From != nil {
+			beside.Starts = append(beside.Starts, rules.Theft{Key: theft.Key, From: *theft.From, Except: theft.Except})
+		}
+	}
+	isVoid := func(r Retraction) bool { return r.Void != nil }
+	if len(beside.Starts) > 0 && slices.ContainsFunc(added, isVoid) {
+		for i, r := range added {
+			if isVoid(r) {
+				added[i].Beside = beside.Name
+			}
+		}
+		added = append(added, beside)
+	}
+	return slices.Concat(all.without(added), added)
 }
 
 func (all TakenBack) without(some TakenBack) TakenBack {

@@ -8,7 +8,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 )
 
-func TestKnownIssueADisputeBringsBackTheVoidOfASparedSale(t *testing.T) {
+func TestNoDisputeBringsBackTheVoidOfASparedSale(t *testing.T) {
 	s := newInquest(t)
 	honest, theft := s.sell(s.sellersKey), s.sell(s.sellersKey)
 	dispute := s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, honest), "--not-mine", honest)
@@ -19,12 +19,11 @@ func TestKnownIssueADisputeBringsBackTheVoidOfASparedSale(t *testing.T) {
 	out, _ := s.Text(append(args, dispute)...)
 	s.Text(append(args, "--stolen", at(s.sellersKey, theft))...)
 	if isSilent, falls := !strings.Contains(out, "OVERRULED"), s.undoes(honest); isSilent || falls {
-		s.wantRecovery(1, "no-void:"+honest, "--ruling", s.ruling)
-		t.Skipf("known issue: a dispute of a spared sale is not overruled (%t), and a later start voids that sale by name (%t)", isSilent, falls)
+		t.Fatalf("a dispute of a spared sale is not overruled (%t), and a later start voids that sale by name (%t)", isSilent, falls)
 	}
 }
 
-func TestKnownIssueADisputeVoidsASaleThatATimeHasPassed(t *testing.T) {
+func TestNoDisputeVoidsASaleThatATimeHasPassed(t *testing.T) {
 	s := newInquest(t)
 	honest := s.sell(s.sellersKey)
 	dispute := s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, honest), "--not-mine", honest)
@@ -42,11 +41,11 @@ func TestKnownIssueADisputeVoidsASaleThatATimeHasPassed(t *testing.T) {
 	}
 	s.Text("rule", "--dir", s.AuditDir, "--ruling", s.ruling, dispute)
 	if s.undoes(honest) {
-		t.Skipf("known issue: the repeated dispute voids entry %s, which the trustees had spared", honest)
+		t.Fatalf("the repeated dispute voids entry %s, which the trustees had spared", honest)
 	}
 }
 
-func TestKnownIssueMovingADisownedSaleToVoidIsRefused(t *testing.T) {
+func TestMovingADisownedSaleToVoidIsAccepted(t *testing.T) {
 	s := newInquest(t)
 	first, second := s.sell(s.sellersKey), s.sell(s.sellersKey)
 	s.rule(s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, first), "--not-mine", first))
@@ -56,6 +55,19 @@ func TestKnownIssueMovingADisownedSaleToVoidIsRefused(t *testing.T) {
 		file.Stolen[0].Disowned, file.Void = nil, []ruling.DraftVoid{{Index: new(indexOf(first))}}
 	})
 	if out, _ := s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", s.ruling); strings.Contains(out, "no-void:") {
-		t.Skip("known issue: the void that the audit advised counts as one that was taken back")
+		t.Fatal("the void that the audit advised counts as one that was taken back")
+	}
+}
+
+func TestNoDisputeVoidsWhatWasTakenOutOfDisownedBeforeTheStartPassedIt(t *testing.T) {
+	s := newInquest(t)
+	honest, theft := s.sell(s.sellersKey), s.sell(s.sellersKey)
+	dispute := s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, honest), "--not-mine", honest)
+	s.rule(dispute)
+	s.edit(func(file *ruling.Draft) { file.Stolen[0].Disowned = nil })
+	s.rule("--stolen", at(s.sellersKey, theft))
+	out, _ := s.Text("rule", "--dir", s.AuditDir, "--ruling", s.ruling, dispute)
+	if s.undoes(honest) || !strings.Contains(out, "--void "+honest) {
+		t.Fatalf("the repeated dispute voids entry %s, which the trustees had spared, or does not ask:\n%s", honest, out)
 	}
 }
