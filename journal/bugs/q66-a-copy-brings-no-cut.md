@@ -9,3 +9,6 @@
 **Fix.** A tree also counts if a source that is a copy of the log reaches its end. The first case is still open, since the [rewind](../rewinds.md) that fixed it was reverted.
 
 **Test.** `TestABackupThatLacksAnEntryOfItsLastTileIsStillACut`, and `TestKnownIssueAMirrorThatWithholdsTheHashesAroundTheFloorHidesAnEarlierCopy`.
+
+**Why no cut can help.** A head must extend the latest record's, and to keep the backup it needs the hashes from the backup's end to there. In this case no source gives them.
+It is [the loss of an older backup](listed-upkeep-after-the-backup-empties-the-registry.md) by another road, and only a rewind ends it.
