@@ -13,7 +13,9 @@ the copy's size. The entries between are absent, and count as different. That la
 
 **Caused by a fix:** yes, c620e2d4, of `record-restart-hides-a-damaged-tail`.
 
-**An idea for a fix.** Have a rewind give the files that reach past it a name that no reader takes. For directories that were
-rewound earlier, let a file that follows a gap supply entries, but not say where the source departs or ends.
+**Fix.** A cut of the log adds `.left-*` to the names of the files of its chunk and later ones, and no reader takes those. An undamaged tail would lose the same entries.
 
-**Test.** `TestKnownIssueADeadTailOfALaterChunkExtendsTheLog`.
+In a directory that an earlier release cut, such a file looks just like the last tail of a node that lost its tree file and its segments, which may be the only copy.
+So it is still read there, until its keeper moves it away. The node does not serve it.
+
+**Test.** `TestADeadTailOfALaterChunkDoesNotExtendTheLog`.

@@ -12,7 +12,6 @@ So a disk that has failed once hides its next failures, until that chunk is seal
 
 **Caused by a fix:** yes, c620e2d4, of `record-restart-hides-a-damaged-tail`.
 
-**An idea for a fix.** Keep the places of the tail in use that were mended, and have the audit report them as damage.
-`TailDamage` also tells a catch-up what to fetch, so they may need a list of their own, which the test must then ask.
+**Fix.** The reader keeps the places of the tail in use, and the audit adds their damage to the source's (`Copy.HiddenDamage`). Reads still give the intact entry.
 
-**Test.** `TestKnownIssueATailThatWasSetAsideHidesNewDamage`.
+**Tests.** `TestAScanNamesDamageThatAnOlderTailCouldHide`, and `TestATailThatWasSetAsideHidesNoNewDamage`.

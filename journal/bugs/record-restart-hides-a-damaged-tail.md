@@ -25,8 +25,14 @@ backups, workers and the nodes that fetch from a seed's directories would each h
 **Cost.** Each damage keeps a copy of one tail until its chunk is sealed. A node that dropped unsaved entries may still show
 them in its directory, until it writes others in their place.
 
-**Still open.** A node serves only what it believes, and the protocol has no way to say that its disk has more.
+**What that left.** A node served only what it believed. So a recovery with its URL and not its directory could still offer the cut, and
+nodes that each lacked an entry after every peer's first damage did not heal each other.
 
-- A recovery that has the node's URL and not its directory may still offer the cut: `TestKnownIssueANodesURLHidesTheTailThatItSetAside`.
-- Nodes that each lack an entry after every peer's first damage do not heal each other, though a recovery from their directories
-  has every entry: `TestKnownIssueLogsWhoseDamageInterleavesDoNotHealEachOther`.
+**The second fix.** A node also serves its whole disk, as a second tiled log under `/log/tile/disk/`. Whoever opens its URL as a copy asks
+`/log/stranded` beside the other first requests, and reads that log if it is longer, with the list of its damaged entries, as from a directory.
+A catch-up asks it for the entries that a peer's log lacks. Older nodes answer 404, and behave as before.
+
+The first attempt only had the node say that its disk has more, which made it an unread source. That passed the known issue's test. But a
+recovery offers to give up nothing while a source is unread, so one entry lost at every mirror would have taken `--skip-mirror` for each. It was not committed.
+
+**Tests.** `TestARecoveryReadsByURLWhatMirrorsHaveBehindADamagedEntry`, `TestANodesURLShowsTheTailThatItSetAside`, `TestNodesWhoseDamageInterleavesHealEachOther`.

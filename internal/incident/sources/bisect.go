@@ -65,6 +65,9 @@ func bisect(c *provenlog.Copies, tree *stitch.Tree, scan bool, isWanted func(*pr
 				f.Tainted = &stitch.Span{First: f.Agreed, End: f.Size}
 			}
 			excuseUnread(src, f, unread)
+			for _, r := range src.HiddenDamage() {
+				f.Damaged = stitch.Join(append(f.Damaged, stitch.Span(r)))
+			}
 		})
 	}
 	wg.Wait()

@@ -50,8 +50,8 @@ type attachedHead struct {
 	Checkpoint, Witnessed []byte
 	Seed                  bool
 	// UnreadTail is the text of Copy.UnreadTail.
-	UnreadTail string
-	TailDamage []logstore.Range
+	UnreadTail               string
+	TailDamage, HiddenDamage []logstore.Range
 	// Segments are those of which it has anything.
 	Segments []uint64
 }
@@ -127,15 +127,16 @@ func (h *attachedHandler) serveHead(w http.ResponseWriter, _ *http.Request, c *C
 		unread = c.UnreadTail.Error()
 	}
 	return gob.NewEncoder(w).Encode(attachedHead{
-		UnreadTail: unread,
-		TailDamage: c.TailDamage(),
-		Size:       c.Log.Size(),
-		Holes:      c.Log.Holes(),
-		Records:    c.Records(),
-		Checkpoint: c.checkpoint,
-		Witnessed:  c.witnessed,
-		Seed:       c.seed,
-		Segments:   touchedSegments(h.dir),
+		UnreadTail:   unread,
+		TailDamage:   c.TailDamage(),
+		HiddenDamage: c.HiddenDamage(),
+		Size:         c.Log.Size(),
+		Holes:        c.Log.Holes(),
+		Records:      c.Records(),
+		Checkpoint:   c.checkpoint,
+		Witnessed:    c.witnessed,
+		Seed:         c.seed,
+		Segments:     touchedSegments(h.dir),
 	})
 }
 
@@ -257,13 +258,24 @@ func serveVerdicts(w http.ResponseWriter, r *http.Request, c *Copy) error {
 	return nil
 }
 
-// TailDamage lists, in order, the entries that a directory's own checksums show to be damaged or lost.
+// TailDamage lists, in order, the entries that a copy's own checksums show to be damaged or lost.
 func (c *Copy) TailDamage() []logstore.Range {
 	switch log := c.Log.(type) {
 	case *logstore.Copy:
 		return log.TailDamage()
 	case *attachedCopy:
 		return log.head.TailDamage
+	}
+	return c.damage
+}
+
+// HiddenDamage lists the damaged entries of a directory that a read may not show, since it has an older copy of them.
+func (c *Copy) HiddenDamage() []logstore.Range {
+	switch log := c.Log.(type) {
+	case *logstore.Copy:
+		return log.HiddenDamage()
+	case *attachedCopy:
+		return log.head.HiddenDamage
 	}
 	return nil
 }

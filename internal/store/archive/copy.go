@@ -37,7 +37,8 @@ type Copy struct {
 	witnessed  []byte
 	documents  documents
 	seed       bool
-	client     *http.Client // that of a node
+	client     *http.Client     // that of a node
+	damage     []logstore.Range // what a node says of its tails
 }
 
 type documents interface {
@@ -64,16 +65,21 @@ func OpenShown(ctx context.Context, chain *trust.Chain, location string, key *si
 	}
 	r := NewRemote(location, key, fetch.NewRoute(ctx, defaultClient)).admitAsIn(chain)
 	var witnessed []byte
-	var log *tiles.Client
-	var witnessedErr, err error
+	var log, whole *tiles.Client
+	var damage []logstore.Range
+	var witnessedErr, wholeErr, err error
 	var beside sync.WaitGroup
 	beside.Go(func() { log, err = tiles.Dial(ctx, r.URL+logPrefix, r.client) })
 	beside.Go(func() { witnessed, witnessedErr = r.Get(ctx, WitnessedPath, maxReply) }) // Only a mirror has one.
+	beside.Go(func() { whole, damage, wholeErr = tiles.DialStranded(ctx, r.URL+logPrefix, r.client) })
 	note, noteErr := tiles.AskCheckpoint(ctx, func() ([]byte, error) { return r.Get(ctx, checkpointPath, maxReply) })
 	beside.Wait()
+	if wholeErr == nil {
+		log, err = whole, nil
+	}
 	shown := numberIn(note)
 	// The log must cover the checkpoints, and may have grown since it gave its size.
-	if size = max(size, shown.Size); err == nil && log.Size() < max(size, numberIn(witnessed).Size) {
+	if size = max(size, shown.Size); err == nil && log != whole && log.Size() < max(size, numberIn(witnessed).Size) {
 		log, err = tiles.DialShown(ctx, r.URL+logPrefix, r.client, size)
 	}
 	// The size may have come in time and a checkpoint not, and the copy could then read nothing more.
@@ -83,13 +89,14 @@ func OpenShown(ctx context.Context, chain *trust.Chain, location string, key *si
 	records := func() ([][]byte, error) { return r.records(ctx, shown.Epoch) }
 	return &Copy{
 		Name:       location,
-		UnreadTail: errors.Join(slices.DeleteFunc([]error{noteErr, witnessedErr}, fetch.IsAbsent)...),
+		UnreadTail: errors.Join(slices.DeleteFunc([]error{noteErr, witnessedErr, wholeErr}, fetch.IsAbsent)...),
 		Log:        log,
 		records:    records,
 		checkpoint: note,
 		witnessed:  witnessed,
 		documents:  remoteDocuments{ctx, r},
 		client:     r.client,
+		damage:     damage,
 	}, nil
 }
 

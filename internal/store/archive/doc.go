@@ -63,7 +63,8 @@
 //
 //   - A torn write or flipped bit in a tail: The log opens shorter, and the rest comes from a peer. The old file
 //     stays as `*.tail.damaged` (then `-2`, and so on) until its entries are sealed. Keep it: it may be their only
-//     copy. The node, and whoever reads its directory, takes from it what hashes into the log.
+//     copy. The node, and whoever reads its directory, takes from it what hashes into the log. So do
+//     its peers and audits, by its URL. A cut of the log adds `.left-*` to the name, and nothing reads it then.
 //   - A damaged tree file: It is rebuilt from the segments if the first tail confirms the result. Otherwise the
 //     log opens empty and catches up.
 //   - A record, segment, document or hints absent or damaged: Reads use another copy, and the file is mended from
@@ -242,6 +243,8 @@
 //     (32) and the chunk's entry bundles, or zeros if it is lacking. With `&words=L`: the SHA-256 of H and the
 //     chunk's block table and blocks, where H is that of the nonce and the first L bytes of the segment's words. A
 //     node works on two calls at once, and else answers 429. After 2 s it leaves out the remaining chunks.
+//   - `/log/stranded`: 404, unless the disk has entries behind a damaged one. Then the damaged ranges, in JSON.
+//   - `/log/tile/disk/...`: As `/log/...`, and on through those entries, unchecked. A lost one is empty.
 //   - `/log/tile/held/N`: `held\n`, once the node has checked block N, of 2,048 entries. Only earlier releases
 //     ask.
 //   - `/archive/checkpoint`: The newest fully cosigned checkpoint, as at `/log/checkpoint`. Its cosignatures stay

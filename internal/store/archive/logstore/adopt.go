@@ -74,6 +74,11 @@ func (l *Log) replace(next func() (Skeleton, error)) error {
 			return err
 		}
 	}
+	if s.Size() < l.Size() {
+		if err := leaveSetAside(l.dir, uint64(len(s.Chunks))); err != nil {
+			return err
+		}
+	}
 	before, err := skeletonFiles(l.dir)
 	if err != nil {
 		return err

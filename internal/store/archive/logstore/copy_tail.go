@@ -35,6 +35,9 @@ type copiedTail struct {
 	gaps    int
 	// isSpare says that the tail itself is damaged, and its spare is read instead.
 	isSpare bool
+	// isSetAside says that the chunk has no tail in use. inUse are that tail's own places, once others fill it.
+	isSetAside bool
+	inUse      []place
 }
 
 // A place locates one entry. Its offset is 0 if it has no frame.
@@ -204,10 +207,19 @@ type Range struct{ First, End uint64 }
 
 // TailDamage lists, in order, the entries of tails whose frames are missing or fail their
 // checksums. Read returns the latter even so, since it may be the checksum that is wrong.
-func (c *Copy) TailDamage() (damage []Range) {
+func (c *Copy) TailDamage() []Range {
+	return c.damageIn(func(t *copiedTail) []place { return t.entries })
+}
+
+// HiddenDamage is TailDamage for the tails in use that are filled from others. Read may show none of it.
+func (c *Copy) HiddenDamage() []Range {
+	return c.damageIn(func(t *copiedTail) []place { return t.inUse })
+}
+
+func (c *Copy) damageIn(places func(*copiedTail) []place) (damage []Range) {
 	for _, chunk := range slices.Sorted(maps.Keys(c.tails)) {
 		t := c.tails[chunk]
-		for i, p := range t.entries {
+		for i, p := range places(t) {
 			index := t.first + uint64(i)
 			if p.intact || givenUp(c.holes, 0, index) {
 				continue

@@ -57,6 +57,9 @@ type Log struct {
 	stop      func()
 	unloaded  atomic.Bool
 
+	stranded stranded
+	loads    atomic.Uint64
+
 	// The locks nest in this order.
 	catching sync.Mutex   // held to catch up, and to load an unloaded log
 	files    sync.Mutex   // held to replace segments or the tree file
@@ -92,6 +95,7 @@ func Open(dir string, opts Options) (*Log, error) {
 
 // load reads the tree file and the tails that follow it.
 func (l *Log) load() error {
+	defer l.loads.Add(1)
 	tails, err := listTails(l.dir)
 	if err != nil {
 		return err

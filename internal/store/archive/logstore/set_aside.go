@@ -3,6 +3,7 @@ package logstore
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -60,6 +61,18 @@ func setTailAside(dir string, chunk uint64, keep func(from, to string) error) er
 	return keep(filepath.Join(dir, tailName(chunk)), filepath.Join(dir, next.name()))
 }
 
+// leaveSetAside hides from readers what was set aside from a chunk on, since the log is to be cut there.
+// An undamaged tail would lose those entries too, and nothing in a later chunk would contradict them.
+func leaveSetAside(dir string, chunk uint64) error {
+	all, err := listSetAside(dir)
+	for _, s := range all {
+		if path := filepath.Join(dir, s.name()); s.chunk >= chunk {
+			err = errors.Join(err, durable.Rename(path, path+".left-"+rand.Text()[:8]))
+		}
+	}
+	return err
+}
+
 // dropSetAside removes the files that hold nothing but entries of a sealed tail. Any that stay only take room.
 func dropSetAside(dir string, sealed *tail) {
 	all, _ := listSetAside(dir)
@@ -105,7 +118,7 @@ func (c *Copy) addSetAside(left *tailLimits) error {
 			return nil
 		case aside == nil:
 		case t == nil:
-			c.tails[s.chunk] = aside
+			c.tails[s.chunk], aside.isSetAside = aside, true
 		default:
 			t.fillFrom(aside)
 		}
@@ -120,6 +133,9 @@ func (t *copiedTail) fillFrom(older *copiedTail) {
 			_ = older.files[0].Close() // It was only read.
 			return
 		}
+	}
+	if len(t.files) == 1 && !t.isSetAside {
+		t.inUse = slices.Clone(t.entries)
 	}
 	t.entries = append(t.entries, make([]place, max(0, len(older.entries)-len(t.entries)))...)
 	for i, p := range older.entries {
@@ -178,6 +194,9 @@ func (p patched) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, e
 			continue
 		}
 		theirs, fault := p.other.Read(from, int(end-from), &segment.Buffer{Limit: buf.Limit})
+		if node, isLive := p.other.(Live); isLive && fault != nil { // Its own damage may come earlier.
+			theirs, fault = node.WholeDisk().Read(from, int(end-from), &segment.Buffer{Limit: buf.Limit})
+		}
 		for i, e := range theirs {
 			if e != nil {
 				out[from-first+uint64(i)] = e

@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/logtest"
 )
 
-func TestKnownIssueATailThatWasSetAsideHidesNewDamage(t *testing.T) {
+func TestATailThatWasSetAsideHidesNoNewDamage(t *testing.T) {
 	t.Parallel()
 	entries := logtest.Mixed(5, 60)
 	dir := filled(t, entries)
@@ -23,12 +23,13 @@ func TestKnownIssueATailThatWasSetAsideHidesNewDamage(t *testing.T) {
 	if !current.TailDamaged() {
 		t.Fatal("the tail in use was not damaged")
 	}
-	if c := openCopy(t, dir); !c.TailDamaged() && len(c.TailDamage()) == 0 {
-		t.Skipf("known issue: entry 8 is damaged in the tail in use, and a reader of all %d entries is told of no damage", c.Size())
+	if c := openCopy(t, dir); !slices.Equal(c.HiddenDamage(), []Range{{8, 9}}) {
+		t.Errorf("entry 8 is damaged in the tail in use, and a reader is told of %v", c.HiddenDamage())
 	}
+	holds(t, openCopy(t, dir), entries, logtest.Root(entries))
 }
 
-func TestKnownIssueADeadTailOfALaterChunkExtendsTheLog(t *testing.T) {
+func TestADeadTailOfALaterChunkDoesNotExtendTheLog(t *testing.T) {
 	t.Parallel()
 	dead := logtest.Tiny(0, 0, chunk+60)
 	live := slices.Concat(dead[:8], logtest.Tiny(1, 8, 20))
@@ -39,7 +40,27 @@ func TestKnownIssueADeadTailOfALaterChunkExtendsTheLog(t *testing.T) {
 	must(t, errors.Join(l.Truncate(8), l.Append(live[8:]), l.Close()))
 	c := openCopy(t, dir)
 	if c.Size() > uint64(len(live)) {
-		t.Skipf("known issue: a log of %d entries is read as one of %d, from a branch that it has left", len(live), c.Size())
+		t.Fatalf("a log of %d entries is read as one of %d, from a branch that it has left", len(live), c.Size())
 	}
 	holds(t, c, live, logtest.Root(live))
+}
+
+func TestALogShowsItsWholeDiskUntilItGetsThereOrLeaves(t *testing.T) {
+	t.Parallel()
+	entries := logtest.Tiny(0, 0, 60)
+	for name, next := range map[string]func(*Log) error{
+		"healed":         func(l *Log) error { return l.Append(entries[12:]) },
+		"another branch": func(l *Log) error { return l.Append(logtest.Tiny(1, 12, 14)) },
+		"cut":            func(l *Log) error { return l.Truncate(10) },
+	} {
+		dir := filled(t, entries)
+		restartDamaged(t, dir, 8)
+		l := open(t, dir)
+		must(t, l.Append(entries[8:12]))
+		holds(t, l.WholeDisk(), entries, logtest.Root(entries))
+		must(t, next(l))
+		if _, isAny := l.Stranded(); isAny || l.WholeDisk().Size() != l.Size() {
+			t.Errorf("%s: the disk is still said to reach %d", name, l.WholeDisk().Size())
+		}
+	}
 }

@@ -80,7 +80,8 @@ func TestLogsThatAreEachDamagedElsewhereHealEachOther(t *testing.T) {
 		restartDamaged(t, dir, index)
 		logs = append(logs, open(t, dir))
 	}
-	if logs[1].CatchUp(logs[0].Local(), 60, root, nil) == nil || logs[1].Size() != 30 {
+	older := struct{ Source }{logs[0].Local()} // which shows nothing behind its damage
+	if logs[1].CatchUp(older, 60, root, nil) == nil || logs[1].Size() != 30 {
 		t.Fatal("a damaged entry was taken back")
 	}
 	for i, l := range logs {
@@ -116,7 +117,7 @@ func TestTooManySetAsideAreUnread(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLogsWhoseDamageInterleavesDoNotHealEachOther(t *testing.T) {
+func TestLogsWhoseDamageInterleavesHealEachOther(t *testing.T) {
 	t.Parallel()
 	entries := logtest.Mixed(4, 60)
 	root := logtest.Root(entries)
@@ -133,7 +134,7 @@ func TestKnownIssueLogsWhoseDamageInterleavesDoNotHealEachOther(t *testing.T) {
 	}
 	for _, l := range logs {
 		if l.Size() < 60 {
-			t.Skipf("known issue: a log stays at %d of 60 entries, though the two disks hold them all", l.Size())
+			t.Fatalf("a log stays at %d of 60 entries, though the two disks hold them all", l.Size())
 		}
 		holds(t, l, entries, root)
 	}

@@ -45,6 +45,12 @@ type handler struct {
 // signed checkpoint to publish, or nil if there is none.
 func Handler(log logstore.Source, latest func() []byte) http.Handler {
 	h := handler{log, latest, new(blockCache), make(chan struct{}, holdingTurns)}
+	mux := h.routes()
+	h.handleWholeDisk(mux)
+	return mux
+}
+
+func (h handler) routes() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /checkpoint", h.checkpoint)
 	mux.HandleFunc("GET /extent", h.extent)
