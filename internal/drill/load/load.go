@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,7 +61,7 @@ const (
 	maxRate = 10_000_000
 	// maxWriters stays below the descriptors that a process usually has.
 	maxWriters = 16_000
-	maxCauses  = 10
+	maxCauses  = 30
 	// A rare wrong answer may never come again, so the text of each is kept. The bound only saves the memory of a run in which all are wrong.
 	maxWrongKept = 100_000
 )
@@ -195,9 +197,14 @@ func (r *run) fault(what fmt.Stringer, err error) {
 	}
 }
 
-// note counts why requests failed, under the first few distinct causes.
+var numberOrName = regexp.MustCompile(`\S*\d\S*`)
+
+// note counts why requests failed, under the first few distinct causes. Those that differ only in their numbers are one.
 func (r *run) note(err error, requests int) {
 	reason := err.Error()
+	if strings.ContainsAny(reason, "0123456789") {
+		reason = numberOrName.ReplaceAllString(reason, "N")
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if _, known := r.reasons[reason]; !known && len(r.reasons) >= maxCauses {
