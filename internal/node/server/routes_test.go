@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
 )
@@ -50,6 +52,44 @@ func (d *slowDisk) Submit(_ context.Context, batch []server.Submission) []server
 
 func (d *slowDisk) Enquire(ctx context.Context, batch []server.Submission) []server.Result {
 	return d.Submit(ctx, batch)
+}
+
+// A countingDisk counts the reads of its entries.
+type countingDisk struct {
+	slowDisk
+	reads atomic.Int32
+}
+
+func (d *countingDisk) Entries(first int64, n int) ([][]byte, error) {
+	d.reads.Add(1)
+	return d.Registry.Entries(first, n)
+}
+
+func TestARecentChangeThatIsSentAgainUnalteredIsNotReadFromTheLog(t *testing.T) {
+	r := servertest.New(t)
+	saved := r.View().Tree.N - 2
+	logged := must(r.Entries(saved, 1))[0]
+	unsigned := must(entry.ParseChange(logged))
+	unsigned.Signatures = nil
+	for _, c := range []struct {
+		sent, shown []byte
+		reads       int32
+	}{{logged, nil, 0}, {unsigned.Bytes(), logged, 1}} {
+		disk := &countingDisk{slowDisk: slowDisk{Registry: r, saved: saved}}
+		url := servertest.Serve(t, disk, server.Config{})
+		_, body := exchange(dialFrom(t, 2, url), post(api.PathSubmit, string(must(json.Marshal(api.SubmitRequest{Changes: []api.Submission{{Entry: c.sent}}})))))
+		var reply api.SubmitReply
+		if err := json.Unmarshal([]byte(body), &reply); err != nil || len(reply.Results) != 1 {
+			t.Fatalf("got %s: %v", body, err)
+		}
+		got := reply.Results[0]
+		if got.Outcome != api.Saved || !bytes.Equal(got.Entry, c.shown) || disk.reads.Load() != c.reads {
+			t.Errorf("got %s after %d reads, where %d were due", body, disk.reads.Load(), c.reads)
+		}
+		if err := tlog.CheckRecord(got.Proof, r.View().Tree.N, r.View().Tree.Hash, saved, tlog.RecordHash(logged)); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestNoRouteReadsTheLogOutOfTurn(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
@@ -164,6 +165,7 @@ func (s *Server) settle(wait context.Context, c *conn, changes []api.Submission,
 	if viewErr == nil && slices.ContainsFunc(results, Result.savedBefore) {
 		if unread = takeTurn(wait, c.disk); unread == nil {
 			defer c.disk.Release(1)
+			s.recogniseRecent(v, batch, results)
 			c.owe(s.readSaved(results) / storedPerLookup)
 		}
 	}
@@ -215,6 +217,24 @@ func extraCost(batch []Submission, results []Result) (cost int) {
 }
 
 func (r Result) savedBefore() bool { return r.Outcome == api.Saved && r.Entry == nil }
+
+// recentEntries is how many of the last entries the log's cache has room to keep the hashes of. An older
+// one's hash may cost a read of its tile, which nobody would be charged for.
+const recentEntries = 512 * segment.TileSize
+
+// recogniseRecent fills in the entries of changes that were lately saved just as they are sent, which their hashes show.
+// After a stall every client sends its change again, and a tile's read for each would keep the replicas stalled.
+func (s *Server) recogniseRecent(v *Served, batch []Submission, results []Result) {
+	for i, r := range results {
+		if !r.savedBefore() || r.Index+recentEntries < v.Tree.N {
+			continue
+		}
+		sent := batch[i].Change.Bytes()
+		if leaf, err := s.backend.ReadHashes([]int64{tlog.StoredHashIndex(0, r.Index)}); err == nil && leaf[0] == tlog.RecordHash(sent) {
+			results[i].Entry = sent
+		}
+	}
+}
 
 // readSaved fills in the entries of changes that were saved before. Reading one entry
 // costs as much as reading its tile, so it reads each tile once. It leaves failures to proveSaved.
