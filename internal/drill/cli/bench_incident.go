@@ -88,7 +88,7 @@ func benchIncidentCommand() *cobra.Command {
 	flags.StringSliceVar(&f.trusteeLinks, "trustee-links", nil,
 		fmt.Sprintf("one `MBIT@ROUND-TRIP` for all trustees, or three with commas (default %v, and %v with --prepared or --board)", coldLinks, narrowLinks))
 	flags.StringVar(&f.memberLink, "member-link", "15@80ms", "the member's `MBIT@ROUND-TRIP`")
-	flags.StringSliceVar(&f.homes, "homes", nil, "`directories` on other disks, with commas, for the operator, each trustee in turn, the sittings and spare, and the new replicas (default: D/run)")
+	flags.StringSliceVar(&f.homes, "homes", nil, "`directories` on other disks, with commas, for the operator, each trustee in turn, the sittings, spare and mirrors' caches, and the new replicas (default: D/run)")
 	flags.BoolVar(&f.LinkCopies, "link-copies", false, "to spare the disk, replace each finished segment of a new replica's or an unbounded party's copy of the log by a link to the mirrors', who share their bases and dense caches likewise")
 	command.Require(cmd, "dir")
 	return cmd

@@ -34,6 +34,21 @@ func (c CacheResult) String() string {
 	return fmt.Sprintf("%.1f s, and for each up to %.1f s of CPU and %d MB of disk", c.Seconds, c.CPUSeconds, c.Bytes/1e6)
 }
 
+func cacheOf(mirror *cluster.Node) string { return filepath.Join(mirror.Dir, "dense") }
+
+// placeCache has a mirror of a run keep its cache on the sittings' disk, if they have one of their own.
+func (b *board) placeCache(r *run, mirror *cluster.Node) error {
+	if b.Sitter.Under == "" {
+		return nil
+	}
+	home, err := borrow(b.Sitter.Under, "cache")
+	if err != nil {
+		return err
+	}
+	r.closers = append(r.closers, borrowedDir(home))
+	return os.Symlink(home, cacheOf(mirror))
+}
+
 // awaitCaches returns once the mirrors of a run say that their caches are made. Real ones have had their bases for weeks, and these have just been given them.
 func (b *board) awaitCaches(ctx context.Context, r *run) (made CacheResult, _ error) {
 	if b.gaveBases.IsZero() {
@@ -79,9 +94,9 @@ func gaugesOf(ctx context.Context, mirror *cluster.Node) (map[string]float64, er
 func (b *board) linkCaches(ctx context.Context, mirrors []*cluster.Node) {
 	for sleep.For(ctx, time.Second) && slices.ContainsFunc(mirrors, func(n *cluster.Node) bool { return fileExists(n.Dir) }) {
 		for _, n := range mirrors {
-			files, _ := os.ReadDir(filepath.Join(n.Dir, "dense")) // There may be none yet.
+			files, _ := os.ReadDir(cacheOf(n)) // There may be none yet.
 			for _, f := range files {
-				path := filepath.Join(n.Dir, "dense", f.Name())
+				path := filepath.Join(cacheOf(n), f.Name())
 				if strings.Contains(f.Name(), ".") { // a manifest, or a file that is being written
 					continue
 				}

@@ -137,7 +137,7 @@ func (b *board) giveMirrors(ctx context.Context, r *run, folder string) error {
 	if b.gaveBases = time.Now(); b.in.options.LinkCopies {
 		b.in.background.Go(func() { b.linkCaches(ctx, r.cluster.Mirrors) })
 	}
-	return r.restartMirrors(ctx, func(n *cluster.Node) error { return linkTree(folder, basesOf(n)) })
+	return r.restartMirrors(ctx, func(n *cluster.Node) error { return errors.Join(linkTree(folder, basesOf(n)), b.placeCache(r, n)) })
 }
 
 // keepBases adds a sitting's bases to the folder, and notes the newest that the ruling does not reach, with its bytes. The trustees' checks are told nothing

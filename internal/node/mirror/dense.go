@@ -16,7 +16,8 @@ import (
 
 func (m *Mirror) newDenseCache() *densekeep.Keeper {
 	folder := basestore.Folder(filepath.Join(m.config.Dir, basesDir))
-	return densekeep.New(filepath.Join(m.config.Dir, denseDir), densekeep.Mirror{
+	dir := filepath.Join(m.config.Dir, denseDir)
+	return densekeep.New(dir, densekeep.Mirror{
 		Log: m.archive.Log.Local(), Bases: m.bases.Whole, Piece: folder.Piece, Logger: m.config.Logger,
 		ChunkBytes: func(n uint64, root merkle.Hash) int {
 			var p segment.Packed
@@ -33,7 +34,10 @@ func (m *Mirror) newDenseCache() *densekeep.Keeper {
 			return int(info.Size())
 		},
 		Free: func() uint64 {
-			free, err := durable.Free(m.config.Dir)
+			free, err := durable.Free(dir) // It may be a link to another disk.
+			if err != nil {
+				free, err = durable.Free(m.config.Dir)
+			}
 			if err != nil || m.unstored.check(m.config.Dir) != nil { // A quota refuses uploads while the disk shows room.
 				return 0
 			}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 
 	"meridian.example/cadastre/internal/base/bounded"
@@ -54,6 +55,20 @@ func (d folder) names() map[string]bool {
 		names[f.Name()] = true
 	}
 	return names
+}
+
+// ownName matches a file or a manifest of any version.
+var ownName = regexp.MustCompile(`^([0-9a-f]{64}|(log|base)-[0-9a-f-]+\.manifest[0-9]+)$`)
+
+// sweep deletes the cache's other files, while none is being written. It spares strangers, since the folder may be a link to one with other uses.
+// What it cannot delete is left to the next sweep.
+func (d folder) sweep(isKept func(name string) bool) {
+	_ = durable.RemoveTemps(string(d))
+	for name := range d.names() {
+		if !isKept(name) && ownName.MatchString(name) {
+			_ = os.Remove(d.path(name))
+		}
+	}
 }
 
 // removeIfDamaged reads a file, and reports whether it did.

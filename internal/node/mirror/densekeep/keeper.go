@@ -11,7 +11,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -215,11 +214,7 @@ func (k *Keeper) keepWhatFits(groups []*group) (batch []*build) {
 		}
 	}
 	k.served.Store(s)
-	for name := range k.dir.names() {
-		if _, isServed := s.files[name]; !isServed && !manifests[name] {
-			_ = os.RemoveAll(k.dir.path(name)) // The next step tries again.
-		}
-	}
+	k.dir.sweep(func(name string) bool { return s.files[name] != densewire.File{} || manifests[name] })
 	return batch
 }
 

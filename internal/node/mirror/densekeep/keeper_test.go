@@ -21,6 +21,7 @@ import (
 
 	"meridian.example/cadastre/bases"
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/base/fetch/fetchtest"
 	"meridian.example/cadastre/internal/crypto/merkle"
@@ -183,7 +184,9 @@ func TestDamageToTheCacheIsMended(t *testing.T) {
 			m.start(string(m.dir))
 		},
 		"it was killed while it wrote": func() {
-			logtest.Must(t, errors.Join(os.Remove(m.dir.path(m.mirror.plan(m.Size())[1].name+manifestSuffix)), m.dir.write(".half-written", []byte("x"))))
+			half, err := durable.Create(m.dir.path(m.codedChunk()), 0o644)
+			logtest.Must(t, err)
+			logtest.Must(t, errors.Join(half.Close(), os.Remove(m.dir.path(m.mirror.plan(m.Size())[1].name+manifestSuffix))))
 			m.start(string(m.dir))
 		},
 	} {
@@ -338,5 +341,17 @@ func TestWhatGainsNothingIsLeftToTheStoredForm(t *testing.T) {
 	m.settle()
 	if m.want("with a prelude that takes all the gain", true); m.settle() != 0 {
 		t.Error("it tries again")
+	}
+}
+
+func TestASweepTakesAnotherVersionsFilesAndNobodyElses(t *testing.T) {
+	t.Parallel()
+	m := newMirror(t)
+	m.bases = nil
+	for _, name := range []string{"notes.txt", "log-0-ab.manifest0", densewire.FileOf(nil).Name()} {
+		logtest.Must(t, m.dir.write(name, nil))
+	}
+	if m.settle(); !maps.Equal(m.dir.names(), map[string]bool{"notes.txt": true}) {
+		t.Errorf("it left %v", m.dir.names())
 	}
 }
