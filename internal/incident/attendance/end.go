@@ -12,7 +12,6 @@ import (
 	"meridian.example/cadastre/internal/base/retry"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/witness/cosign"
-	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
@@ -58,14 +57,17 @@ func WatchForEnd(ctx context.Context, client *cosign.Client, chain *trust.Chain,
 }
 
 // mayHaveEnded waits only for a quorum. In a fenced epoch, Learn would wait out a cosigner that is frozen.
+// It asks for later records, which takes next to no bytes. A status takes 4 kB, of a link that the log needs.
 func mayHaveEnded(ctx context.Context, client *cosign.Client, chain *trust.Chain) bool {
 	ctx, cancel := context.WithTimeout(ctx, slowLook)
 	defer cancel()
 	e := chain.Current()
-	poll := cosigners.Statuses(ctx, client, chain, e.Config.Cosigners())
+	poll := cosigners.Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (hasLater bool, _ error) {
+		bundle, err := client.Statements(ctx, c, chain)
+		return len(bundle.Records) > 0, err
+	})
 	poll.Wait(func() bool { return cosigners.Quorum(e, poll.Replies) }, 0)
-	isLater := func(s gate.Status) bool { return s.Epoch > e.Number }
-	return !cosigners.Quorum(e, poll.Replies) || slices.ContainsFunc(slices.Collect(maps.Values(poll.Replies)), isLater)
+	return !cosigners.Quorum(e, poll.Replies) || slices.Contains(slices.Collect(maps.Values(poll.Replies)), true)
 }
 
 // AwaitOpening reports whether a quorum of witnesses comes to hold a checkpoint of the chain's newest epoch, before ctx ends.

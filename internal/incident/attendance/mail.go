@@ -7,11 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"meridian.example/cadastre/internal/base/retry"
 	"meridian.example/cadastre/internal/incident/board"
 	"meridian.example/cadastre/internal/node/mailbox"
 )
 
-// progressEvery is how often a reply is posted for its progress or its checkpoint alone. Every colleague downloads each.
+// progressEvery is how soon a reply is posted again for its progress or its checkpoint alone. Every colleague
+// downloads each from every mirror, so the pause doubles, up to board.RepostEvery, until there is news.
 const progressEvery = 5 * time.Second
 
 // Mail is a trustee's use of the mailbox. It keeps the newest reply on the board, and no mirror can make its caller wait.
@@ -90,12 +92,17 @@ func (m *Mail) keepPosting(ctx context.Context, post func(context.Context, []byt
 	var due time.Time
 	stop := func() {}
 	defer func() { stop() }()
-	for {
+	for pauses := retry.Doubling(progressEvery, board.RepostEvery); ; {
+		pause := pauses.Next()
+		if left := time.Until(due); left > 0 {
+			pause = min(pause, left)
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-m.isNew:
-		case <-time.After(progressEvery):
+			pauses.Reset()
+		case <-time.After(pause):
 		}
 		body := m.Body()
 		if body == nil || bytes.Equal(body, posted) && time.Now().Before(due) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,22 @@ func TestASignatureWaitsForNoFrozenMirrorAndProgressIsPaced(t *testing.T) {
 		defer mu.Unlock()
 		if want := []time.Duration{0, progressEvery, signed, signed + board.RepostEvery}; !slices.Equal(times, want) {
 			t.Fatalf("it posted at %v, want %v", times, want)
+		}
+	})
+}
+
+func TestALongDownloadsProgressIsPostedSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var posts atomic.Int64
+		m := NewMail()
+		go m.keepPosting(t.Context(), func(context.Context, []byte) error { posts.Add(1); return nil })
+		const lasts = time.Hour
+		for done := range uint64(lasts / time.Second) {
+			m.Set(board.Reply{State: board.Fetching, Done: done})
+			time.Sleep(time.Second)
+		}
+		if got, least := posts.Load(), int64(lasts/board.RepostEvery); got < least || got > least+3 {
+			t.Errorf("it posted %d times, want about %d", got, least)
 		}
 	})
 }
