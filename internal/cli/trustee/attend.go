@@ -24,6 +24,7 @@ import (
 	"meridian.example/cadastre/internal/incident/publishing"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/sitting"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/mailbox"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/sig"
@@ -60,7 +61,10 @@ After a kill, run the same command again. Without the mailbox, put the commander
 in DIR, and send back what appears in DIR/signed.
 
 With --offline it leaves in DIR/to-sign what to carry to "cadastre trustee sign". Put the signed copies in DIR/signed.`,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cmd.SetContext(cosigners.RememberSilent(cmd.Context()))
+			return f.run(cmd)
+		},
 	}
 	cmd.Flags().StringVar(&f.signing.key, "key", "", "the trustee's key `file`")
 	cmd.Flags().StringVar(&f.offline, "offline", "", "in place of --key: your `name` in the trust file, if your key is on another machine")

@@ -7,6 +7,7 @@ package cosigners
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"meridian.example/cadastre/trust"
@@ -24,6 +25,8 @@ type Poll[T any] struct {
 
 	start    time.Time
 	pending  int
+	asked    []trust.Cosigner
+	silence  *silence
 	arrivals chan arrival[T]
 }
 
@@ -35,14 +38,17 @@ type arrival[T any] struct {
 
 // Ask starts a poll. Calls that are not waited for end with ctx, or time out.
 func Ask[T any](ctx context.Context, whom []trust.Cosigner, ask func(context.Context, trust.Cosigner) (T, error)) *Poll[T] {
-	p := &Poll[T]{Replies: map[string]T{}, Errors: map[string]error{}, start: time.Now(), arrivals: make(chan arrival[T], len(whom))}
+	p := &Poll[T]{Replies: map[string]T{}, Errors: map[string]error{}, start: time.Now(), silence: silenceOf(ctx), arrivals: make(chan arrival[T], len(whom))}
 	for _, c := range whom {
 		if c.Stock {
 			continue // it knows none of these questions
 		}
-		p.pending++
+		p.pending, p.asked = p.pending+1, append(p.asked, c)
 		go func() {
 			reply, err := ask(ctx, c)
+			if err == nil {
+				p.silence.noteReply(c.Key)
+			}
 			p.arrivals <- arrival[T]{c.Name, reply, err}
 		}()
 	}
@@ -62,10 +68,19 @@ func (p *Poll[T]) WaitUnless(decided, enough func() bool, grace time.Duration) {
 		if deadline == nil && enough() {
 			deadline = time.After(max(grace, time.Since(p.start)))
 		}
+		isAwaited := func(c trust.Cosigner) bool { return !p.HasEnded(c.Name) && !p.silence.hasMissed(c.Key, grace) }
+		if deadline != nil && len(p.arrivals) == 0 && !slices.ContainsFunc(p.asked, isAwaited) {
+			return
+		}
 		select {
 		case a := <-p.arrivals:
 			p.take(a)
 		case <-deadline:
+			for _, c := range p.asked {
+				if !p.HasEnded(c.Name) {
+					p.silence.noteMissed(c.Key, grace)
+				}
+			}
 			return
 		}
 	}

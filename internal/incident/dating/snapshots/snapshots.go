@@ -190,7 +190,8 @@ func (s *Set) wait(ctx context.Context, willDo func(Heard) bool, grace time.Dura
 		if !wanted.IsZero() {
 			left = min(left, time.Until(wanted.Add(grace)))
 		}
-		if heard.Outstanding == 0 || left <= 0 {
+		// The grace is for those that are known to be up.
+		if heard.Outstanding == 0 || left <= 0 || !wanted.IsZero() && s.Up > 0 && heard.Complete >= s.Up {
 			return heard
 		}
 		changed := s.changed
