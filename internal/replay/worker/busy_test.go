@@ -42,9 +42,9 @@ func TestAWorkerTooBusyToTakeBatchesCostsOnlyTime(t *testing.T) {
 	})
 }
 
-func TestKnownIssueABusyWorkerIsTakenForCutOff(t *testing.T) {
+func TestABusyWorkerIsNotTakenForCutOff(t *testing.T) {
 	awaitStage(t)
 	if emptyScene(t).isBlamedWhileBusy(8 * time.Second) {
-		t.Skip("known issue: a worker that answers every other call is dropped, and its work is done again")
+		t.Error("a worker that answers every other call is dropped, and its work is done again")
 	}
 }

@@ -21,6 +21,9 @@ const (
 	// After a few lost packets, a new connection is much quicker than TCP's own retries.
 	stallTime = time.Second
 	retryTime = 100 * time.Millisecond
+	// A worker whose batches do not come is reported after cutPatience. If it answers other calls they
+	// may only be waiting behind reads of its disk, and it gets busyPatience.
+	cutPatience, busyPatience = 4 * time.Second, 15 * time.Second
 	// mostAhead is how many fetches a worker makes in advance at once. Each has few bytes
 	// in flight, so it takes many to fill a link whose round trips have grown under load.
 	mostAhead = 20
@@ -86,8 +89,18 @@ func (s *session) fetchFrom(ctx context.Context, f *fetch, span, shard, holder i
 		if !sleep.For(ctx, retryTime) {
 			return ctx.Err()
 		}
-		s.board.noteFailure(holder, began)
+		if failing := time.Since(began); failing >= busyPatience || failing >= cutPatience && !s.reaches(ctx, holder) {
+			s.board.noteUnreached(holder)
+		}
 	}
+}
+
+// reaches reports false if another worker gives no reply to a ping. Only auditors may send those, but a refusal is a reply too.
+func (s *session) reaches(ctx context.Context, worker int) bool {
+	pinging, cancel := context.WithTimeout(ctx, stallTime)
+	defer cancel()
+	_, err := s.workers[worker].call(pinging, pingPath, nil)
+	return err == nil || statusOf(err) != 0 || ctx.Err() != nil
 }
 
 // awaitTurn holds back a fetch that no shard is waiting for, while the network or the memory is busy.

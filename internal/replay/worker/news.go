@@ -175,12 +175,11 @@ func (b *board) holderOf(span int) (int, context.Context) {
 	return int(b.latest.Holders[span]) - 1, b.moved[span]
 }
 
-// noteFailure has a worker reported, if some call to it has been failing for long.
-func (b *board) noteFailure(worker int, since time.Time) {
-	const patience = 4 * time.Second
+// noteUnreached has a worker reported.
+func (b *board) noteUnreached(worker int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if time.Since(since) >= patience && !slices.Contains(b.unreached, byte(worker)) {
+	if !slices.Contains(b.unreached, byte(worker)) {
 		b.unreached = append(b.unreached, byte(worker))
 	}
 }
