@@ -69,11 +69,11 @@ func (a *Auditor) StockUpToRuling(ctx, wanted context.Context, s *settle.Standin
 	read.StockUp(ctx, a.Draft.KnownReach(), func() bool { return wanted.Err() == nil })
 }
 
-// preferStocked puts first the start for which StockUp has fetched all, if the best would take a download. Replaying
-// some months more from the disk is quicker than fetching a second state.
+// preferStocked puts first the start for which StockUp has fetched the entries and begun on the state, if the best would take
+// more of a download. Replaying some months more from the disk is quicker than starting on a second state.
 func (a *Auditor) preferStocked(tree *stitch.Tree, starts []coldstart.Start) {
 	ahead := a.Bases.Word().Ahead(tree.Size())
-	if ahead == nil || a.Purpose == ForSitting || starts[0].Replayed > 0 || a.Bases.HasMostOf(starts[0].Base) || !a.Bases.HasMostOf(ahead) {
+	if ahead == nil || a.Purpose == ForSitting || starts[0].Replayed > 0 || a.Bases.PiecesHeld(ahead) <= a.Bases.PiecesHeld(starts[0].Base) {
 		return
 	}
 	i := slices.IndexFunc(starts, func(s coldstart.Start) bool { return s.Base != nil && s.Base.BaseID == ahead.BaseID })

@@ -61,11 +61,14 @@ func (f *Finder) FetchAhead(ctx context.Context, id trust.BaseID, log *progress.
 	return err
 }
 
-// HasMostOf reports whether the audit's directory has over half of a base's pieces. The base may be nil.
-func (f *Finder) HasMostOf(base *trust.SignedBase) bool {
+// PiecesHeld counts those of a base that the audit's directory has. The base may be nil.
+func (f *Finder) PiecesHeld(base *trust.SignedBase) int {
 	if base == nil || f.own == "" {
-		return false
+		return 0
 	}
 	b, err := f.own.Base(base.BaseID)
-	return err == nil && 2*len(f.own.Lacks(b)) < len(b.Pieces)
+	if err != nil {
+		return 0
+	}
+	return len(b.Pieces) - len(f.own.Lacks(b))
 }
