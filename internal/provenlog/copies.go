@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/certificate"
@@ -52,6 +53,20 @@ type Sources struct {
 	CopyLocal LocalCopying
 	// Searches, if set, spares each opening of these sources the long searches of those before it.
 	Searches *stitch.Searches
+	// Liars, if set, spares it the false chunks of a node that has sent one to those.
+	Liars *Liars
+}
+
+// Liars are the nodes that have sent a false chunk. They are asked only for what no other gives. The zero value is ready.
+type Liars struct{ byName sync.Map }
+
+// flagOf returns a new one if l is nil.
+func (l *Liars) flagOf(name string) *atomic.Bool {
+	if l == nil {
+		return new(atomic.Bool)
+	}
+	flag, _ := l.byName.LoadOrStore(name, new(atomic.Bool))
+	return flag.(*atomic.Bool)
 }
 
 // Check catches a mistyped directory, which would otherwise pass for a lost copy, and a mistyped limit on the own copy.
@@ -85,6 +100,7 @@ type Copies struct {
 	Given Sources
 
 	chain *trust.Chain // nil after OpenAround
+	own   *keeper      // nil without an own copy
 }
 
 // IsForeign reports whether an open copy shows the founding record of another registry.
@@ -181,6 +197,7 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 		}
 		cp.SetSpareKey(s.SpareKey)
 		src := NewSource(ctx, cp)
+		src.lied = s.Liars.flagOf(cp.Name)
 		c.Opened, pool = append(c.Opened, src), append(pool, src)
 		for _, note := range append(cp.Checkpoints(), cp.Witnessed()) {
 			if signed, err := checkpoint.Parse(note); err == nil {
@@ -189,14 +206,15 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 		}
 	}
 	if s.OwnCopy != "" {
-		pool = append(pool, newKeeper(s, c.Opened))
+		c.own = newKeeper(s, c.Opened)
+		pool = append(pool, c.own)
 	}
 	for _, r := range s.Receipts {
 		c.Notes = append(c.Notes, r.Checkpoint)
 	}
 	c.Pool = stitch.NewPool(ctx, slices.Concat(pool, tails, []stitch.Source{fromReceipts(s.Receipts), fromCertificates(s.Certificates), known})...)
 	c.Pool.NewMender, c.Pool.GivenUp, c.Pool.Sound = newMenders(ctx, pool), givenUp, isSound
-	c.Pool.Rescue, c.Pool.Proven = newRescue(ctx, pool, givenUp), keeperAmong(pool).keepRead
+	c.Pool.Rescue, c.Pool.Proven = newRescue(ctx, pool, givenUp), c.own.keepRead
 	c.Pool.Searches = s.Searches
 	return c
 }

@@ -93,10 +93,21 @@ func (k *keeper) keepFound(tree *stitch.Tree, chunk uint64, root merkle.Hash, fo
 	}
 }
 
-// AwaitKept waits for the chunks that CopyIfIdle is still writing.
+// AwaitKept waits for the chunks that CopyIfIdle is still writing, and until the answers that stand in for others are on disk.
 func (l *Log) AwaitKept() {
-	if own := keeperAmong(l.Tree.Sources()); own != nil && own.background != nil {
+	own := keeperAmong(l.Tree.Sources())
+	if own == nil {
+		return
+	}
+	if own.answers.sync(); own.background != nil {
 		own.background.Wait()
+	}
+}
+
+// NoteKeptMeanwhile is for copies that were opened while a reader of others was still filling the own copy. They would fetch those chunks again.
+func (c *Copies) NoteKeptMeanwhile() {
+	if c.own != nil {
+		c.own.LookAgain()
 	}
 }
 

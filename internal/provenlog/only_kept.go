@@ -110,6 +110,9 @@ type keptSearch struct {
 // callsAtOnce is as many as a node works on.
 const callsAtOnce = 2
 
+// proofsDrag is when the next node is asked too. One that answers at all does so within about that time.
+const proofsDrag = 2500 * time.Millisecond
+
 // An askedNode is a source that may be able to prove what it holds.
 type askedNode struct {
 	position int
@@ -195,22 +198,43 @@ func (k *keptSearch) unproven(ctx context.Context, chunks []uint64, asStored boo
 	}
 	// If the own copy is damaged no proof matches, and the sources are read.
 	challenge, right := k.log.challengeFor(chunks[0]/segment.Chunks, asStored)
-	// answered is where each node's answers end.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		node   *askedNode
+		first  uint64
+		proofs []tiles.HoldingProof
+	}
+	// answered is where each node's answers end. While it is being asked, that is the end of the question.
 	answered, left := map[*askedNode]uint64{}, slices.Clone(chunks)
+	replies, open, late := make(chan reply, len(k.nodes)), map[*askedNode]bool{}, time.After(0)
 	for len(left) > 0 && ctx.Err() == nil && !k.isOverdue() {
-		first, end := left[0], left[len(left)-1]+1
-		node := k.takeQuickest(func(node *askedNode) bool { return answered[node] <= first && k.log.Tree.Claims(node.position, first) })
-		if node == nil {
-			rest, left = append(rest, first), left[1:]
+		select {
+		case <-ctx.Done():
 			continue
+		case <-late:
+		case r := <-replies:
+			if delete(open, r.node); len(r.proofs) > 0 {
+				answered[r.node] = r.first + uint64(len(r.proofs))
+			}
+			left = slices.DeleteFunc(left, func(n uint64) bool {
+				i := n - r.first
+				return i < uint64(len(r.proofs)) && r.proofs[i] != tiles.HoldingProof{} && r.proofs[i] == right(n)
+			})
 		}
-		proofs := k.ask(node, challenge, first, end)
-		if answered[node] = end; len(proofs) > 0 {
-			answered[node] = first + uint64(len(proofs))
+		for late = nil; len(left) > 0 && !k.isOverdue(); rest, left = append(rest, left[0]), left[1:] {
+			first, end := left[0], left[len(left)-1]+1
+			node := k.takeQuickest(func(node *askedNode) bool {
+				return !open[node] && answered[node] <= first && k.log.Tree.Claims(node.position, first)
+			})
+			if node != nil {
+				answered[node], open[node], late = end, true, time.After(proofsDrag)
+				go func() { replies <- reply{node, first, k.ask(ctx, node, challenge, first, end)} }()
+			}
+			if len(open) > 0 {
+				break
+			}
 		}
-		left = slices.DeleteFunc(left, func(n uint64) bool {
-			return n-first < uint64(len(proofs)) && proofs[n-first] != tiles.HoldingProof{} && proofs[n-first] == right(n)
-		})
 	}
 	return append(rest, left...)
 }
@@ -251,25 +275,42 @@ func (k *keptSearch) takeQuickest(mayAsk func(*askedNode) bool) *askedNode {
 	return quickest
 }
 
-// ask makes the call that takeQuickest has counted. It returns no proofs if that fails.
-func (k *keptSearch) ask(node *askedNode, challenge tiles.Challenge, first, end uint64) (proofs []tiles.HoldingProof) {
-	node.turns <- struct{}{}
-	began, span := time.Now(), stitch.Span{First: first * stitch.ChunkSize, End: end * stitch.ChunkSize}
-	_ = node.view.attempt(request{"proofs", span}, func(log logstore.Source) (err error) {
+// ask makes the call that takeQuickest has counted. It returns no proofs if that fails, or ctx ends first.
+func (k *keptSearch) ask(ctx context.Context, node *askedNode, challenge tiles.Challenge, first, end uint64) (proofs []tiles.HoldingProof) {
+	var took time.Duration
+	select {
+	case node.turns <- struct{}{}:
+		began := time.Now()
+		proofs = node.view.askHolding(ctx, challenge, first, int(end-first))
+		took = time.Since(began)
+		<-node.turns
+	case <-ctx.Done():
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	node.calls--
+	switch {
+	case len(proofs) > 0:
+		node.chunkTime = 1 + took/time.Duration(len(proofs))
+	case ctx.Err() != nil: // Another has overtaken it.
+		node.chunkTime = max(node.chunkTime, took)
+	default:
+		node.chunkTime = tiles.RequestTimeout
+	}
+	return proofs
+}
+
+// askHolding returns a node's proofs for some chunks, or none if the call fails, or ctx ends first.
+func (v sourceView) askHolding(ctx context.Context, challenge tiles.Challenge, first uint64, count int) (proofs []tiles.HoldingProof) {
+	span := stitch.Span{First: first * stitch.ChunkSize, End: (first + uint64(count)) * stitch.ChunkSize}
+	_ = v.attempt(ctx, request{"proofs", span}, func(log logstore.Source) (err error) {
 		client, isNode := log.(*tiles.Client)
 		if !isNode {
 			return errors.ErrUnsupported
 		}
-		proofs, err = client.AskHolding(challenge, first, int(end-first))
+		proofs, err = client.AskHolding(challenge, first, count)
 		return err
 	})
-	<-node.turns
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	node.calls--
-	if node.chunkTime = tiles.RequestTimeout; len(proofs) > 0 {
-		node.chunkTime = 1 + time.Since(began)/time.Duration(len(proofs))
-	}
 	return proofs
 }
 

@@ -96,7 +96,7 @@ func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOneSilentMirrorHoldsUpTheSearchForWhatIsOnlyKept(t *testing.T) {
+func TestOneSilentMirrorDoesNotHoldUpTheSearchForWhatIsOnlyKept(t *testing.T) {
 	t.Parallel()
 	if testenv.RanApart(t) {
 		return
@@ -112,7 +112,7 @@ func TestKnownIssueOneSilentMirrorHoldsUpTheSearchForWhatIsOnlyKept(t *testing.T
 		took = time.Since(began)
 	})
 	if took > 3*time.Second {
-		t.Skipf("known issue: it takes %v, beside two mirrors that answer at once", took)
+		t.Errorf("it takes %v, beside two mirrors that answer at once", took)
 	}
 }
 

@@ -85,6 +85,9 @@ func TestTileThatAlwaysTakesLongIsReadThoughALiarTrickles(t *testing.T) {
 func TestScanReadsATileThatAlwaysTakesLong(t *testing.T) {
 	t.Parallel()
 	entries := logtest.Tiny(0, 0, 256)
+	for i := range entries { // The tile has 2 MB, so 100 s is a fair time for it.
+		entries[i] = append(entries[i], make([]byte, 8<<10)...)
+	}
 	a, err := archive.Open(t.TempDir(), archive.Options{})
 	must(t, err)
 	defer a.Close()
@@ -128,7 +131,7 @@ func TestAScansBisectionGivesACopyThatTricklesOneMoreTry(t *testing.T) {
 	})
 }
 
-func TestKnownIssueASourceThatTricklesHoldsUpAScanForMinutes(t *testing.T) {
+func TestASourceThatTricklesDoesNotHoldUpAScan(t *testing.T) {
 	t.Parallel()
 	entries := logtest.Tiny(0, 0, 256)
 	a, err := archive.Open(t.TempDir(), archive.Options{})
@@ -145,10 +148,12 @@ func TestKnownIssueASourceThatTricklesHoldsUpAScanForMinutes(t *testing.T) {
 		}
 		began := time.Now()
 		reader := stitch.NewPool(t.Context(), sources...).Prove(256, merkle.RootOf(entries, 0, nil), stitch.Exhaustive).NewReader()
-		reader.Scan(0, 0)
+		if outcome := reader.Scan(0, 0); outcome != stitch.Unread {
+			t.Errorf("the outcome is %v", outcome)
+		}
 		took = time.Since(began)
 	})
 	if took > time.Minute {
-		t.Skipf("known issue: it takes %v, beside a source that has everything at once", took)
+		t.Errorf("it takes %v, beside a source that has everything at once", took)
 	}
 }

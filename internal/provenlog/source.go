@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/internal/store/archive/tiles"
 )
 
@@ -51,6 +52,8 @@ type Source struct {
 	reads              reads
 	readTime           atomic.Pointer[readTime]
 	tailDamage         func() []logstore.Range
+	// lied is set once it has sent a false chunk to any reader, and may be shared through Sources.Liars.
+	lied *atomic.Bool
 	// ownHashes, unless nil, is the Hash of the reader's own copy.
 	ownHashes func(level int, n uint64) (merkle.Hash, bool)
 }
@@ -59,22 +62,22 @@ type Source struct {
 type sourceView struct {
 	of     *Source
 	capped bool
-	// tileTime is the limit on one request, and unfinished is set once a reply has overrun it.
-	tileTime   time.Duration
-	unfinished *atomic.Bool
-	chunks     func() []merkle.Hash
+	// tileTime is the limit on one request, and unfinished is set once a reply has overrun it, with trickled if that was at no fair rate.
+	tileTime             time.Duration
+	unfinished, trickled *atomic.Bool
+	chunks               func() []merkle.Hash
 }
 
 // NewSource returns a source that works until ctx ends.
 func NewSource(ctx context.Context, c *archive.Copy) *Source {
-	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name), mostBytes: mostBytesWithin(memory.Allowed()), tailDamage: sync.OnceValue(c.TailDamage)}
+	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name), mostBytes: mostBytesWithin(memory.Allowed()), tailDamage: sync.OnceValue(c.TailDamage), lied: new(atomic.Bool)}
 	s.sourceView = s.view(true, tiles.RequestTimeout)
 	s.reads.note(request{what: "tail"}, false, c.UnreadTail)
 	return s
 }
 
 func (s *Source) view(capped bool, tileTime time.Duration) sourceView {
-	v := sourceView{of: s, capped: capped, tileTime: tileTime, unfinished: new(atomic.Bool)}
+	v := sourceView{of: s, capped: capped, tileTime: tileTime, unfinished: new(atomic.Bool), trickled: new(atomic.Bool)}
 	v.chunks = sync.OnceValue(func() (hashes []merkle.Hash) {
 		v.read(request{"chunk hashes", stitch.Span{End: v.Size()}}, func(log logstore.Source) (err error) {
 			hashes, err = chunkHashes(log, s.ownHashes)
@@ -93,6 +96,9 @@ func (s *Source) MayBeLonger() bool {
 
 // Name is the directory or URL.
 func (s *Source) Name() string { return s.Copy.Name }
+
+// Stored returns its chunks as they are stored.
+func (s *Source) Stored() *stored.Source { return s.Copy.Stored().Remembering(s.lied) }
 
 // GaveUp implements stitch.Capped.
 func (s *Source) GaveUp() bool { return s.cut.Load() }
@@ -120,7 +126,7 @@ func (s *Source) EverUnread() ([]stitch.Span, string) {
 // reports a failure, so that nobody takes what was not read for what is not there.
 func (v sourceView) read(req request, read func(logstore.Source) error) (unread bool) {
 	s := v.of
-	err := v.attempt(req, read)
+	err := v.attempt(s.ctx, req, read)
 	if LeavesUnread(s.Name(), err) {
 		s.cut.Store(true)
 	} else {
@@ -130,7 +136,7 @@ func (v sourceView) read(req request, read func(logstore.Source) error) (unread 
 	return err != nil
 }
 
-func (v sourceView) attempt(req request, read func(logstore.Source) error) error {
+func (v sourceView) attempt(ctx context.Context, req request, read func(logstore.Source) error) error {
 	s := v.of
 	node, remote := s.Log.(*tiles.Client)
 	if !remote {
@@ -158,7 +164,7 @@ func (v sourceView) attempt(req request, read func(logstore.Source) error) error
 	}
 	var took time.Duration
 	err := unlessFrozen(func() error {
-		start, ctx := time.Now(), s.ctx
+		start, ctx := time.Now(), ctx
 		defer func() { took = time.Since(start) }()
 		if v.capped || allowed != nil {
 			var cancel context.CancelFunc
@@ -171,6 +177,7 @@ func (v sourceView) attempt(req request, read func(logstore.Source) error) error
 		return &overReadTime{s.Name(), allowed.from} // It may still be read below that.
 	}
 	if errors.Is(err, tiles.ErrUnfinished) {
+		v.trickled.Store(errors.Is(err, tiles.ErrTrickled))
 		v.unfinished.Store(true)
 	} else if err != nil && took >= stallTime {
 		overran.Store(true)
@@ -235,6 +242,9 @@ func (v patientView) GaveUp() bool { return v.unfinished.Load() && v.tileTime < 
 
 // Patient implements stitch.Capped.
 func (v patientView) Patient() stitch.Source { return patientView{v.of.view(false, 2*v.tileTime)} }
+
+// Trickles reports whether it gave up on a node that was below a fair rate.
+func (v patientView) Trickles() bool { return v.trickled.Load() }
 
 // KnowsDamaged is as for the source itself.
 func (v patientView) KnowsDamaged(index uint64) bool { return v.of.KnowsDamaged(index) }

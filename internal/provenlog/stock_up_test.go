@@ -1,9 +1,15 @@
 package provenlog
 
 import (
+	"maps"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/owncopy"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -50,6 +56,52 @@ func TestStockingUpCountsWhatAnOutageKeptFromItAndFetchesThatLater(t *testing.T)
 	m.down.Store(false)
 	if _, missed = l.StockUp(t.Context(), 0, func() bool { return true }); missed != 0 || !slices.Equal(keptChunks(l), []uint64{0, 1}) {
 		t.Errorf("once they were back it missed %d chunks, and has %v", missed, keptChunks(l))
+	}
+}
+
+func TestStockingUpLeavesTheLinkSomeWorkForEachPartOfTheReplay(t *testing.T) {
+	t.Parallel()
+	if got, want := stockingOrder([]uint64{15, 16, 17, 31, 32, 33}), []uint64{33, 31, 17, 15, 32, 16}; !slices.Equal(got, want) {
+		t.Errorf("it takes %v, want %v", got, want)
+	}
+}
+
+func TestCopiesThatOpenedBesideAStockUpDoNotFetchItsChunksAgain(t *testing.T) {
+	t.Parallel()
+	m, own := newMirrors(t, stitch.ChunkSize), Sources{OwnCopy: t.TempDir()}
+	earlier := m.open(t, own)
+	own.Locations, own.Patient = []string{m.nodes[0].URL}, true
+	later := own.OpenAround(t.Context(), nil)
+	earlier.StockUp(t.Context(), 0, func() bool { return true })
+	m.sent.Store(0)
+	later.NoteKeptMeanwhile()
+	if sent := m.pass(t, later.Prove(checkpoint.Tree{Size: earlier.Tree.Size(), Root: earlier.Tree.Root()}, nil)); sent > fixedCost {
+		t.Errorf("they pulled %d bytes", sent)
+	}
+}
+
+func TestANodeThatHasSentAFalseChunkIsNotAskedByLaterReadings(t *testing.T) {
+	t.Parallel()
+	m := newMirrors(t, stitch.ChunkSize)
+	var lies atomic.Int64
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		reply := httptest.NewRecorder()
+		m.ServeHTTP(reply, r)
+		if body := reply.Body.Bytes(); strings.HasSuffix(r.URL.Path, ".seg") && len(body) > 100_000 {
+			body[len(body)/2]++
+			lies.Add(1)
+		}
+		maps.Copy(w.Header(), reply.Header())
+		w.WriteHeader(reply.Code)
+		_, _ = w.Write(reply.Body.Bytes())
+	}))
+	defer liar.Close()
+	sources := Sources{Locations: []string{liar.URL}, Liars: new(Liars)}
+	for range 4 {
+		must(t, m.open(t, sources).ProveRest(t.Context()))
+	}
+	if lies.Load() != 1 {
+		t.Errorf("it sent %d false chunks", lies.Load())
 	}
 }
 

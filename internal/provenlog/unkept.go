@@ -1,18 +1,21 @@
 package provenlog
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/crypto/merkle"
-	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/store/archive/tiles"
 )
@@ -24,7 +27,7 @@ import (
 // nothing: it could as well send the chunk now, and refuse it afterwards. See journal/what-a-check-fetches.md.
 
 // unkeptSuffix turns the name of an own copy into that of its file of answers. That is only appended
-// to, has no header and is never synced. A damaged answer matches no node's, and the chunk is downloaded.
+// to, has no header, and is synced when a reading ends. A damaged answer matches no node's, and the chunk is downloaded.
 const unkeptSuffix = ".unkept"
 
 // An answer is one record of that file. Its integer is big-endian.
@@ -89,6 +92,17 @@ func (a *answers) add(root merkle.Hash, p *segment.Packed) {
 	}
 }
 
+// sync keeps a loss of power from costing a download of all that was answered for, perhaps while writes are stopped.
+func (a *answers) sync() {
+	for _, path := range []string{a.path, filepath.Dir(a.path)} {
+		file, err := os.Open(path)
+		if err != nil {
+			return
+		}
+		_ = errors.Join(file.Sync(), file.Close()) // It only saves time.
+	}
+}
+
 // answered returns those of the unread and unkept chunks for which some node gives the answer that was noted.
 func (l *Log) answered(ctx context.Context) map[uint64]bool {
 	own, found := keeperAmong(l.Tree.Sources()), map[uint64]bool{}
@@ -101,6 +115,8 @@ func (l *Log) answered(ctx context.Context) map[uint64]bool {
 	if own == nil || len(nodes) == 0 {
 		return nil
 	}
+	// A node that has been late is asked after the others, so a silent one costs one wait.
+	lateness := make([]atomic.Int32, len(l.Tree.Sources()))
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(callsPerNode * len(nodes))
@@ -115,10 +131,19 @@ func (l *Log) answered(ctx context.Context) map[uint64]bool {
 		}
 		asking.Go(func() error {
 			first := int(n / segment.Chunks % uint64(len(nodes))) // A node then reads each dictionary once.
-			if slices.ContainsFunc(slices.Concat(nodes[first:], nodes[:first]), func(node int) bool { return l.gives(node, n, noted) }) {
-				mu.Lock()
-				defer mu.Unlock()
-				found[n] = true
+			inTurn := slices.Concat(nodes[first:], nodes[:first])
+			slices.SortStableFunc(inTurn, func(a, b int) int { return cmp.Compare(lateness[a].Load(), lateness[b].Load()) })
+			gives := func(ctx context.Context, node int) bool {
+				defer time.AfterFunc(proofsDrag, func() { lateness[node].Store(1) }).Stop()
+				return l.gives(ctx, node, n, noted)
+			}
+			for isRight := range fetch.InTurn(ctx, new(fetch.Turns), proofsDrag, inTurn, gives) {
+				if isRight {
+					mu.Lock()
+					defer mu.Unlock()
+					found[n] = true
+					break
+				}
 			}
 			return nil
 		})
@@ -128,19 +153,10 @@ func (l *Log) answered(ctx context.Context) map[uint64]bool {
 }
 
 // gives reports whether a node answers for the nth chunk as was noted.
-func (l *Log) gives(node int, n uint64, noted answer) (isRight bool) {
+func (l *Log) gives(ctx context.Context, node int, n uint64, noted answer) bool {
 	if !l.Tree.Claims(node, n) {
 		return false
 	}
-	span := stitch.Span{First: n * stitch.ChunkSize, End: (n + 1) * stitch.ChunkSize}
-	_ = asNode(l.Tree.Sources()[node]).attempt(request{"proofs", span}, func(log logstore.Source) error {
-		client, isNode := log.(*tiles.Client)
-		if !isNode {
-			return errors.ErrUnsupported
-		}
-		proofs, err := client.AskHolding(tiles.Challenge{Nonce: noted.Nonce, Stored: true, Words: int(noted.Words)}, n, 1)
-		isRight = err == nil && proofs[0] == noted.Proof && noted.Proof != tiles.HoldingProof{}
-		return err
-	})
-	return isRight
+	proofs := asNode(l.Tree.Sources()[node]).askHolding(ctx, tiles.Challenge{Nonce: noted.Nonce, Stored: true, Words: int(noted.Words)}, n, 1)
+	return len(proofs) > 0 && proofs[0] == noted.Proof && noted.Proof != tiles.HoldingProof{}
 }

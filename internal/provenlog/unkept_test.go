@@ -7,10 +7,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 	"meridian.example/cadastre/internal/testenv"
 )
 
@@ -48,6 +51,25 @@ func TestWhatThereIsNoRoomForIsNotDownloadedToSeeThatItIsStillHeld(t *testing.T)
 	if l, _ := prove(); len(l.NewHoles()) == 0 {
 		t.Error("entries that every node has lost since were taken to be held")
 	}
+}
+
+func TestOneSilentMirrorDoesNotHoldUpTheAnswersForWhatThereIsNoRoomFor(t *testing.T) {
+	t.Parallel()
+	if testenv.RanApart(t) {
+		return
+	}
+	unkept := keptLog{newMirrors(t, stitch.ChunkSize), Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}}
+	first := unkept.open(t, unkept.own)
+	keeperAmong(first.Tree.Sources()).Limit = 0
+	must(t, first.ProveUnkept(t.Context()))
+	whole := unkept.archive.Handler(nil)
+	synctest.Test(t, func(t *testing.T) {
+		silent := answeredAt(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }), whole, tiles.HoldingPath)
+		log, began := unkept.among(t, slowNode{silent, 0}, slowNode{whole, 0}), time.Now()
+		if answered := log.answered(t.Context()); !answered[0] || time.Since(began) > proofsDrag {
+			t.Errorf("after %v, these are answered for: %v", time.Since(began), answered)
+		}
+	})
 }
 
 func TestALiarDoesNotMakeAFollowerFetchTheLastChunkAgain(t *testing.T) {

@@ -30,7 +30,9 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/trust"
 )
 
@@ -85,7 +87,10 @@ In a --dir that has audited, it reads only new entries.
 
 With --key it goes on to sign a record that is right, and then vouches for its head if sittings have left a base.
 The exit status is 4 for one that is wrong.`,
-		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			cmd.SetContext(cosigners.RememberSilent(cmd.Context()))
+			return f.run(cmd, args[0])
+		},
 	}
 	cmd.Flags().StringVar(&f.auditor.Dir, "dir", "", "a `directory` of your own, for the report and to spare the next check its time (default: none is kept)")
 	// --wait takes the download and the replay out of the time that writes are stopped. It is off because a
@@ -150,6 +155,7 @@ func (f *checkFlags) readEvidence(cmd *cobra.Command, log *progress.Log) (err er
 	}
 	// Whether a record follows from the log depends on no later epoch, so none is waited for: see untilRival.
 	a.Client, a.Log, a.Purpose, a.IsPrompt = cosign.NewCommandClient(), log, audit.ForTrustee, true
+	a.Sources.Liars = new(provenlog.Liars)
 	if !f.fromStart {
 		a.Bases = new(coldstart.Finder)
 	}

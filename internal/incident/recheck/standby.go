@@ -200,7 +200,9 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 		meanwhile.Wait()
 		return err
 	}
-	meanwhile.Wait()
+	if meanwhile.Wait(); a.From == nil {
+		head.Copies.NoteKeptMeanwhile()
+	}
 	s.holdHead(head, cancel)
 	if a.From = cmp.Or(ruled, a.From); stocksUp && !s.stockUp(ctx, waiting, &a) && a.Bases.KnowsAny() {
 		return nil

@@ -37,6 +37,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -138,7 +139,8 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 		return new(Outcome), err
 	}
 	defer lock.Close()
-	ctx, cancel := context.WithCancel(ctx)
+	options.Sources.Liars = new(provenlog.Liars)
+	ctx, cancel := context.WithCancel(cosigners.RememberSilent(ctx))
 	sender := delivery.NewSender(ctx, options.LogKey, options.Deliver, options.Log)
 	defer sender.Wait()
 	defer cancel()

@@ -52,7 +52,19 @@ func Open(dir string) *Copy {
 	c.Free = func() uint64 { return freeAround(dir) }
 	c.create = sync.OnceValue(func() error { return archive.Create(dir) })
 	c.skeleton, _ = logstore.OpenCopy(log) // What cannot be read is fetched again.
-	files, _ := os.ReadDir(log)
+	c.LookAgain()
+	marks, _ := os.ReadDir(filepath.Join(dir, damagedDir))
+	for _, mark := range marks {
+		if chunk, err := strconv.ParseUint(mark.Name(), 10, 64); err == nil {
+			c.damaged[chunk] = true
+		}
+	}
+	return c
+}
+
+// LookAgain takes in the whole chunks that another Copy of the directory has kept since c was opened.
+func (c *Copy) LookAgain() {
+	files, _ := os.ReadDir(archive.LogDir(c.dir))
 	for _, f := range files {
 		n, ok := segment.Number(f.Name())
 		if !ok {
@@ -65,13 +77,6 @@ func Open(dir string) *Copy {
 			}
 		}
 	}
-	marks, _ := os.ReadDir(filepath.Join(dir, damagedDir))
-	for _, mark := range marks {
-		if chunk, err := strconv.ParseUint(mark.Name(), 10, 64); err == nil {
-			c.damaged[chunk] = true
-		}
-	}
-	return c
 }
 
 // damagedDir has an empty file for each damaged chunk, named by its number.

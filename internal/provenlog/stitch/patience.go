@@ -34,6 +34,12 @@ func gaveUp(src Source) bool {
 	return ok && capped.GaveUp()
 }
 
+// trickles reports whether a source says that it gave up on a node that was below a fair rate.
+func trickles(src Source) bool {
+	slow, ok := src.(interface{ Trickles() bool })
+	return ok && slow.Trickles()
+}
+
 // patient returns a pool that reads the same sources patiently, or nil if capping
 // has cost nothing. It shares no cache with p, which remembers cut reads.
 func (p *Pool) patient() *Pool {

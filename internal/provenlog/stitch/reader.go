@@ -331,11 +331,12 @@ func (r *Reader) Scan(source int, n uint64) Outcome {
 }
 
 // scanPatiently reads with ever higher caps, for as long as it is a cap that cuts the source short.
+// One that trickles stays unread. Only entries that no other source gives are worth waiting for such a one.
 func (r *Reader) scanPatiently(source int, s Span, want Hash) Outcome {
 	outcome := Unread
 	r.patiently(func(patient *Reader) {
 		_, _, outcome = patient.wholeFrom(source, s, want)
-		if outcome == Unread && gaveUp(patient.tree.pool.sources[source]) {
+		if src := patient.tree.pool.sources[source]; outcome == Unread && gaveUp(src) && !trickles(src) {
 			outcome = patient.scanPatiently(source, s, want)
 		}
 	})

@@ -65,7 +65,7 @@ type Source struct {
 	restsUntil time.Time
 	stalled    bool
 	// lied is set for good once a node has sent a false chunk.
-	lied     atomic.Bool
+	lied     *atomic.Bool
 	demerits int // of its hints
 }
 
@@ -76,10 +76,17 @@ func newSource(f files, remote bool) *Source {
 		window:  semaphore.NewWeighted(Parallel),
 		weight:  Parallel / diskParallel,
 		latency: 100 * time.Millisecond,
+		lied:    new(atomic.Bool),
 	}
 	if remote {
 		s.weight = Parallel / firstParallel
 	}
+	return s
+}
+
+// Remembering has s share with the other sources for its node whether that has sent a false chunk. Call it before the first use.
+func (s *Source) Remembering(lied *atomic.Bool) *Source {
+	s.lied = lied
 	return s
 }
 

@@ -198,6 +198,7 @@ func (c *Client) get(ctx context.Context, path string, limit int64) ([]byte, err
 	defer cancel()
 	client, url := *c.http, c.prefix+path // Zstandard costs both ends a fraction of what gzip does
 	client.Transport = gzhttp.Transport(cmp.Or(client.Transport, http.DefaultTransport))
+	began, carried := time.Now(), c.Route().Carried()
 	reply, err := fetch.Open(ctx, &client, url)
 	if err != nil {
 		return nil, err
@@ -206,6 +207,9 @@ func (c *Client) get(ctx context.Context, path string, limit int64) ([]byte, err
 	body, err := io.ReadAll(io.LimitReader(io.TeeReader(reply, arrived), limit+1))
 	switch {
 	case err != nil && errors.Is(context.Cause(ctx), errOverLimit):
+		if fetch.FairTime(max(int64(len(body)), int64(c.Route().Carried()-carried))) < time.Since(began) {
+			return nil, fmt.Errorf("%s: %w", url, ErrTrickled)
+		}
 		return nil, fmt.Errorf("%s: %w", url, ErrUnfinished)
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", url, err)

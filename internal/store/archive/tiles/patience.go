@@ -34,6 +34,9 @@ func (c *Client) Learning(limit *retry.Limit) *Client {
 // ErrUnfinished marks a reply that had begun, and was cut off by the limit of Within.
 var ErrUnfinished = errors.New("the reply began, but was too slow")
 
+// ErrTrickled is an ErrUnfinished from a node that sent less than a fair rate meanwhile, all its replies together.
+var ErrTrickled = fmt.Errorf("%w: it trickles", ErrUnfinished)
+
 // Within returns a client of the same log whose requests may take limit, or their share of a full link for so long.
 func (c *Client) Within(limit time.Duration) *Client {
 	return c.with(c.Route().Patience(fetch.Limit{Usual: limit, Cause: fmt.Errorf("%w (over %v)", errOverLimit, limit)}))
