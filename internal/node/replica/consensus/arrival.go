@@ -67,15 +67,34 @@ func (s *session) compareLinks(a *arrival, leader uint64) {
 	if a.sampling || age < max(sampleTime, 2*a.sampled.Sub(a.began)) {
 		return
 	}
-	a.sampling = true
 	rate := float64(a.bytes.Load()) / age.Seconds()
+	if s.narrow.stillHolds(a, rate) {
+		return
+	}
+	a.sampling = true
 	s.wg.Go(func() {
 		outrun := s.othersOutrun(s.ctx, leader, rate)
 		if outrun {
 			s.Logger.Warn("the link from the leader is much slower than those from the others", "leader", leader, "bytes_per_second", int64(rate))
 		}
-		s.do(func() { a.sampled, a.sampling, a.outrun = time.Now(), false, outrun })
+		s.do(func() {
+			if a.sampled, a.sampling, a.outrun = time.Now(), false, outrun; !outrun {
+				s.narrow = narrowLinks{a, a.sampled, rate}
+			}
+		})
 	})
+}
+
+// narrowLinks is the last sample that found the other links no quicker than the leader's. It
+// spares the next frames theirs, which would take half of the link from a backlog.
+type narrowLinks struct {
+	during *arrival
+	at     time.Time
+	rate   float64
+}
+
+func (n narrowLinks) stillHolds(a *arrival, rate float64) bool {
+	return a != n.during && time.Since(n.at) < 30*sampleTime && rate >= n.rate/2
 }
 
 // signOfLife takes the place of the reply to such a heartbeat, on which a leader that is

@@ -73,9 +73,11 @@ type session struct {
 	met      []chan struct{} // see nextStartOf
 	heard    map[uint64]bool
 	inbound  map[uint64]net.Conn
-	voidTerm uint64 // an election whose votes may include a forgotten one
-	agreed   uint64 // the latest term whose leader was shown to have all that is committed here
+	probed   map[uint64]position // the last probe on the stream to each replica
+	voidTerm uint64              // an election whose votes may include a forgotten one
+	agreed   uint64              // the latest term whose leader was shown to have all that is committed here
 	followed followedLeader
+	narrow   narrowLinks
 	unsynced int // writes handed to the disk and not yet done
 	applied  position
 	replaced appliedReplacements
@@ -88,13 +90,13 @@ type session struct {
 func (n *Node) newSession(parent context.Context, store *store) *session {
 	s := &session{
 		Config: n.cfg, node: n, name: rand.Uint64() | 1, store: store, log: store.outline(), whole: store.contents(),
-		appends: newQueue(), applies: newQueue(), outbox: map[uint64]chan frame{},
+		appends: newQueue(), applies: newQueue(), outbox: map[uint64]chan frame{}, probed: map[uint64]position{},
 		names: make([]uint64, n.cfg.Group.Size()), heard: map[uint64]bool{}, inbound: map[uint64]net.Conn{},
 		progress: make(chan struct{}), publish: n.setStatus, starts: &n.starts, disk: &n.disk,
 		vain: n.vain, arriving: make([]atomic.Pointer[arrival], n.cfg.Group.Size()),
 	}
 	for _, id := range s.Group.Others() {
-		s.outbox[id] = make(chan frame, 1024)
+		s.outbox[id] = make(chan frame, outboxFrames)
 	}
 	for range s.names {
 		s.met = append(s.met, make(chan struct{}))

@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"meridian.example/cadastre/internal/base/retry"
@@ -30,6 +31,8 @@ const (
 	redialPause = 20 * time.Millisecond
 	// streamRoundTrips is what opening a stream takes: TCP, TLS and the first pulse.
 	streamRoundTrips = 3
+	// outboxFrames is many times the appends that the library has under way to a peer.
+	outboxFrames = 1024
 	// maxRecord bounds a message, and a record of the write-ahead log.
 	maxRecord = 256 << 20
 )
@@ -104,6 +107,14 @@ func (n *Node) greeted(serve func(s *session, w http.ResponseWriter, r *http.Req
 
 // send queues m for its peer, or drops it. The caller holds s.mu.
 func (s *session) send(m *pb.Message) {
+	if m.GetType() == pb.MsgApp && len(m.GetEntries()) > 0 && s.isProbing(m.GetTo()) {
+		s.thinOutProbe(m)
+	}
+	// These come many times a second. Behind a backlog they would fill the outbox, and the library would then send all of it again.
+	isRoutine := m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0
+	if isRoutine && len(s.outbox[m.GetTo()]) >= outboxFrames/2 {
+		return
+	}
 	status := raft.SnapshotFinish
 	select {
 	case s.outbox[m.GetTo()] <- frame{names: slices.Clone(s.names), message: m}:
@@ -116,6 +127,48 @@ func (s *session) send(m *pb.Message) {
 	}
 }
 
+// thinOutProbe keeps a probe's entries from crossing the link twice.
+func (s *session) thinOutProbe(m *pb.Message) {
+	at, outbox := position{Term: m.GetTerm(), Index: m.GetIndex()}, s.outbox[m.GetTo()]
+	// The library probes at each heartbeat's reply. A stream keeps its order, so the answer to an empty probe comes after
+	// that to the first one. If the peer dropped that one, this answer ends the probing, and the entries are sent again.
+	if s.probed[m.GetTo()] == at {
+		m.Entries = nil
+		return
+	}
+	s.probed[m.GetTo()] = at
+	// The peer would refuse the appends that still wait, since they follow the one that it has refused.
+	var others []frame
+	for range len(outbox) {
+		select {
+		case f := <-outbox:
+			if f.message.GetType() != pb.MsgApp {
+				others = append(others, f)
+			}
+		default:
+		}
+	}
+	for _, f := range others {
+		outbox <- f // Only the holder of s.mu adds any, so there is room.
+	}
+}
+
+func (s *session) isProbing(id uint64) (is bool) {
+	s.raft.WithProgress(func(peer uint64, _ raft.ProgressType, pr tracker.Progress) {
+		is = is || peer == id && pr.State == tracker.StateProbe
+	})
+	return is
+}
+
+// streamEnded drops what waits for replica id, and tells the library that what was sent may be lost.
+func (s *session) streamEnded(id uint64) {
+	for len(s.outbox[id]) > 0 {
+		<-s.outbox[id]
+	}
+	delete(s.probed, id)
+	s.raft.ReportUnreachable(id)
+}
+
 // sendTo keeps a stream open to replica id.
 func (s *session) sendTo(id uint64, outbox chan frame) {
 	for pauses := retry.Doubling(redialPause, 5*redialPause); s.ctx.Err() == nil; {
@@ -123,10 +176,7 @@ func (s *session) sendTo(id uint64, outbox chan frame) {
 		err := s.stream(id, outbox)
 		s.Logger.Debug("stream ended", "replica", id, "cause", err)
 		lasted := time.Since(began) > silence
-		for len(outbox) > 0 {
-			<-outbox
-		}
-		s.do(func() { s.raft.ReportUnreachable(id) })
+		s.do(func() { s.streamEnded(id) })
 		if lasted {
 			pauses.Reset()
 			continue
