@@ -25,16 +25,16 @@ func (r *Route) Patience(limit Limit) Patience {
 	}
 }
 
-// Doubling is for a caller that will ask again. Its limit doubles whenever a request runs out of it.
+// Doubling is [AtFairRate] for a caller that will ask again. Its slack doubles whenever a request runs out of it.
 func Doubling(learned *retry.Limit, least, most time.Duration) Patience {
 	return func(ctx context.Context) (context.Context, io.Writer, context.CancelFunc) {
-		limit, began := learned.Between(least, most), time.Now()
-		ctx, cancel := context.WithTimeout(ctx, limit)
-		return ctx, io.Discard, func() {
-			cancel()
-			if time.Since(began) >= limit {
-				learned.Took(limit)
+		slack := learned.Between(least, most)
+		own, arrived, cancel := AtFairRate(slack)(ctx)
+		return own, arrived, func() {
+			if own.Err() != nil && ctx.Err() == nil {
+				learned.Took(slack)
 			}
+			cancel()
 		}
 	}
 }
@@ -79,7 +79,7 @@ func together(ctx context.Context) context.Context {
 }
 
 // AtFairRate ends a request that is silent for slack, or falls that far behind a fair rate.
-// Under [InTurn] and [AtOnce], it is the sum of the replies that must keep to that rate.
+// Under [InTurn], [OneWay] and [AtOnce], it is the sum of the replies that must keep to that rate.
 func AtFairRate(slack time.Duration) Patience {
 	return func(ctx context.Context) (context.Context, io.Writer, context.CancelFunc) {
 		all, shared := ctx.Value(togetherKey{}).(*byteCount)

@@ -133,22 +133,13 @@ func (a *advancer) fetchLog(ctx context.Context, l line, o *offer) error {
 }
 
 // fetchEntries asks first the replica that made the offer, which is known to be up and to have the entries.
-// If that is slow, it is given all the time that it needs only once no other copy has been quicker.
+// If it trickles, the other copies are asked beside it, and asked again if they fail.
 func (a *advancer) fetchEntries(ctx context.Context, o *offer, holes merkle.Holes) error {
-	size, root := o.note.Size, o.note.Root
+	goal := logstore.Goal{Size: o.note.Size, Root: o.note.Root, Holes: holes}
 	if o.from == 0 {
-		return a.archive.CatchUp(ctx, size, root, holes)
+		return a.archive.CatchUpTo(ctx, goal)
 	}
-	settled := func(err error) bool { return err == nil || errors.Is(err, logstore.ErrDiverged) }
-	src := tiles.NewClient(ctx, a.group.URL(o.from)+"/log", a.web)
-	err := a.archive.Log.CatchUp(src, size, root, holes)
-	if settled(err) {
-		return err
-	}
-	slow := errors.Is(err, context.DeadlineExceeded)
-	err = a.archive.CatchUp(ctx, size, root, holes)
-	if settled(err) || !slow {
-		return err
-	}
-	return a.archive.Log.CatchUp(src.WhileArriving(), size, root, holes)
+	return a.archive.CatchUpTo(ctx, goal, func(ctx context.Context) logstore.Source {
+		return tiles.NewClient(ctx, a.group.URL(o.from)+"/log", a.web).WhileArriving()
+	})
 }

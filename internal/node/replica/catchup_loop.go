@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -73,7 +74,7 @@ func (c *catchUpLoop) lastRound(ctx context.Context, sought *time.Time) *offer {
 	defer cancel()
 	note := cosigners.LastRetained(ctx, c.surveyor.cosigners, base.chain, base.size()+1, base.size()+maxLostEntries)
 	*sought = time.Now()
-	if note == nil || l.find(note.Tree) < 0 && !c.leadsTo(ctx, base, note.Tree) {
+	if note == nil || l.find(note.Tree) < 0 && (c.isFarBehind(ctx, base, note.Size) || !c.leadsTo(ctx, base, note.Tree)) {
 		return nil
 	}
 	o, err := c.surveyor.verify(claim{Note: note, Records: base.chain.Records(1)}, 0)
@@ -81,6 +82,16 @@ func (c *catchUpLoop) lastRound(ctx context.Context, sought *time.Time) *offer {
 		return nil
 	}
 	return o
+}
+
+// lastRoundEntries is more than a round has at the peak.
+const lastRoundEntries = 4096
+
+// isFarBehind reports whether many entries lie between p and size, and a peer or mirror shows a checkpoint
+// among them. A catch-up takes those from one copy, whereas a lost round is asked of all at once.
+func (c *catchUpLoop) isFarBehind(ctx context.Context, p *sealedState, size uint64) bool {
+	isLater := func(o *offer) bool { return o != nil && p.number().Less(o.number()) }
+	return size > p.size()+lastRoundEntries && (isLater(c.surveyor.newest(ctx, nil)) || isLater(c.surveyor.newestAtMirrors(ctx, p.chain, 0)))
 }
 
 // leadsTo reports whether the archive, or else another copy, has valid rounds from p to tree.
@@ -105,13 +116,26 @@ func (c *catchUpLoop) takeWhileStale(ctx context.Context, find func() *offer) er
 		if !c.health().CatchesUp {
 			continue
 		}
-		if err := c.advancer.take(ctx, find()); isFinal(err) {
+		if err := c.takeUnlessLed(ctx, find); isFinal(err) {
 			return err
-		} else if err != nil && ctx.Err() == nil {
+		} else if err != nil && !errors.Is(err, context.Canceled) {
 			c.log.Warn("cannot catch up", "cause", err)
 		}
 	}
 	return nil
+}
+
+// takeUnlessLed gives way to a leader that has just been found. That sends all that the
+// replica lacks, whatever it fetches meanwhile, so the entries would cross the link twice.
+func (c *catchUpLoop) takeUnlessLed(ctx context.Context, find func() *offer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if status := c.raftStatus(); status.Leader == 0 {
+		defer context.AfterFunc(status.Reign, cancel)()
+	} else if time.Since(status.Since) < health.StaleAfter {
+		return nil
+	}
+	return c.advancer.take(ctx, find())
 }
 
 // keepSurveying looks for an upkeep that this replica has missed, and stores the chain that the cosigners show.

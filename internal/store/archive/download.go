@@ -29,7 +29,7 @@ func (r *Remote) download(ctx context.Context, path string, limit int64, read fu
 		return 0, err
 	}
 	body := &io.LimitedReader{R: resp.Body, N: limit}
-	if err := read(io.TeeReader(body, arrived)); err != nil {
+	if err := read(io.TeeReader(body, io.MultiWriter(arrived, fetch.Watcher(ctx)))); err != nil {
 		return 0, fmt.Errorf("reading %s: %w", resp.Request.URL, err)
 	}
 	return limit - body.N, nil

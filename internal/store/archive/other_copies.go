@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/logstore"
@@ -218,11 +219,15 @@ func (a *Archive) CatchUp(ctx context.Context, size uint64, root merkle.Hash, ho
 
 // CatchUpTo extends the log to a goal, from whichever copies can. Maintain then
 // fetches the documents and whatever entries were jumped over.
-func (a *Archive) CatchUpTo(ctx context.Context, goal logstore.Goal) error {
+// The likeliest peers, which may be none of the archive's own, are asked before those.
+func (a *Archive) CatchUpTo(ctx context.Context, goal logstore.Goal, likeliest ...logstore.Peer) error {
 	if a.Log.Size() < goal.Size {
 		defer a.ExpectEntries()()
 	}
-	from := logstore.Copies{Peers: a.others.peerLogs()}
+	from := logstore.Copies{Peers: slices.Concat(likeliest, a.others.peerLogs())}
+	if len(likeliest) > 0 {
+		from.Turns = new(fetch.Turns)
+	}
 	for _, c := range a.others.directoryLogs() {
 		if c.Size() >= goal.Size {
 			from.Near = append(from.Near, c)

@@ -109,17 +109,6 @@ func (l *Log) catchUp(ctx context.Context, from Copies, goal Goal) error {
 }
 
 func (l *Log) fetchSkeleton(ctx context.Context, from Copies, goal Goal) (Skeleton, error) {
-	if len(from.Peers) > 1 {
-		// A long question gives a frozen peer a long turn. So a short one finds a peer that answers.
-		level, last := 0, goal.Size-1
-		if goal.Size%segment.ChunkSize == 0 {
-			level, last = segment.ChunkLevel, last/segment.ChunkSize
-		}
-		_, err := fetchProven(ctx, l, from, 1, func(src Source) ([]merkle.Hash, error) { return src.Hashes(level, last, 1) })
-		if err != nil {
-			return Skeleton{}, err
-		}
-	}
 	return fetchProven(ctx, l, from, 1+int(goal.Size%segment.ChunkSize/segment.TileSize), func(src Source) (Skeleton, error) {
 		s, err := SkeletonOf(src, goal.Size, goal.Holes)
 		if err == nil && s.Root() != goal.Root {

@@ -46,16 +46,17 @@ type Options struct {
 // A Log is safe for concurrent use. It is a Source that checks what it returns.
 type Log struct {
 	view
-	dir       string
-	opts      Options
-	segments  *segment.Dir
-	cache     cache
-	rehashed  rehashing
-	peerTurns fetch.Turns
-	damaged   chan uint64
-	wake      chan struct{}
-	stop      func()
-	unloaded  atomic.Bool
+	dir        string
+	opts       Options
+	segments   *segment.Dir
+	cache      cache
+	rehashed   rehashing
+	peerTurns  fetch.Turns
+	peerTrials fetch.Trials
+	damaged    chan uint64
+	wake       chan struct{}
+	stop       func()
+	unloaded   atomic.Bool
 
 	stranded stranded
 	loads    atomic.Uint64

@@ -197,14 +197,14 @@ func (c *Client) get(ctx context.Context, path string, limit int64) ([]byte, err
 	ctx, arrived, cancel := c.patience(ctx)
 	defer cancel()
 	client, url := *c.http, c.prefix+path // Zstandard costs both ends a fraction of what gzip does
-	client.Transport = gzhttp.Transport(cmp.Or(client.Transport, http.DefaultTransport))
+	client.Transport = gzhttp.Transport(fetch.Watching{RoundTripper: cmp.Or(client.Transport, http.DefaultTransport)})
 	began, carried := time.Now(), c.Route().Carried()
-	reply, err := fetch.Open(ctx, &client, url)
+	reply, err := fetch.Open(fetch.Watch(ctx, arrived), &client, url)
 	if err != nil {
 		return nil, err
 	}
 	defer reply.Close()
-	body, err := io.ReadAll(io.LimitReader(io.TeeReader(reply, arrived), limit+1))
+	body, err := io.ReadAll(io.LimitReader(reply, limit+1))
 	switch {
 	case err != nil && errors.Is(context.Cause(ctx), errOverLimit):
 		if fetch.FairTime(max(int64(len(body)), int64(c.Route().Carried()-carried))) < time.Since(began) {

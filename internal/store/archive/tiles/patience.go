@@ -20,11 +20,11 @@ func (c *Client) with(patience fetch.Patience) *Client {
 	return &other
 }
 
-// longestRequest lets the largest bundles, as many as are asked for at once, cross a link of 2 Mbit/s.
+// longestRequest is the most slack that a Learning client gives.
 const longestRequest = 20 * time.Minute
 
-// Learning returns a client of the same log whose requests may take limit, which doubles whenever one
-// runs out of it. A server that never begins its reply is given up sooner, by the HTTP client.
+// Learning returns a client of the same log whose requests must keep to a fair rate, with a slack of limit, which doubles
+// whenever one runs out of it. A server that never begins its reply is given up sooner, by the HTTP client.
 func (c *Client) Learning(limit *retry.Limit) *Client {
 	other := c.with(fetch.Doubling(limit, RequestTimeout, longestRequest))
 	other.reconnects = true
