@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/base/retry"
-	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/node/witness/gate"
@@ -19,7 +18,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog/owncopy"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/logstore"
 )
 
 // A follower extends an audit's result, within one epoch.
@@ -34,13 +33,17 @@ type follower struct {
 	// until it comes: a newer one may be on its way at every turn, and none be withheld.
 	awaited checkpoint.Tree
 	wait    entryWait
+	// gathered has the entries that have come of it.
+	gathered *provenlog.Extension
 	// credible and claimed are sizes that the witnesses are at without a tree in common:
 	// more of them than may lie, and any one.
 	credible, claimed sizeAhead
 	// own takes the entries that are fetched.
-	own *owncopy.Extender
-	// best is the source that supplied the last entries.
-	best string
+	own  *owncopy.Extender
+	open func(ctx context.Context, location string) (logstore.Source, error)
+	// turns has the source that supplied the last entries.
+	turns  fetch.Turns
+	trials fetch.Trials
 	// trouble is the last thing logged about the witnesses.
 	trouble string
 	// unheard says that no quorum of them answered in this turn.
@@ -173,29 +176,10 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	if target.Size <= start {
 		return nil
 	}
-	asked := time.Now()
-	entries, sizes, slow := f.fetch(ctx, target)
-	if f.tooLarge {
-		return ctx.Err()
-	}
+	entries, err := f.gather(ctx, target)
 	if entries == nil {
-		f.awaited = target
-		// A source that takes the call and never answers gets only so long, unless it is the monitor that is cut off.
-		isDown := func(location string) bool { return sizes[location] == 0 && (f.unheard || !slow[location]) }
-		if f.monitor.couldHideASavedRound(isDown) {
-			if f.wait = (entryWait{}); time.Since(f.outageTold) > staleAfter {
-				f.outageTold = time.Now()
-				f.monitor.auditor.Log.Printf("WARNING: nothing from entry %d on can be checked, since the mirrors cannot be reached; waiting", start)
-			}
-			return ctx.Err()
-		}
-		if !f.wait.overdue(asked, sizes, len(slow), f.monitor.feedingQuorum()) || ctx.Err() != nil {
-			return ctx.Err()
-		}
-		reason := fmt.Sprintf("the witnesses have cosigned %d entries, and no source shows entries from %d on that lead to their root: either the sources are down, or someone else has the log key", target.Size, start)
-		return f.monitor.unlessRaised(findings.NewAlarm(findings.AlarmWithheld, start, reason))
+		return err
 	}
-	f.awaited, f.wait = checkpoint.Tree{}, entryWait{}
 	f.own.Extend(start, entries)
 	tail := replay.Log{Size: target.Size, Epochs: f.monitor.auditor.Chain.Effects(), NewReader: replay.ReaderOf(start, entries)}
 	next, err := replay.Replay(ctx, tail, replay.Options{CheckSeals: true, Prior: replay.Prior{From: f.replayed}})
@@ -233,42 +217,4 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	}
 	f.rounds[target] = true
 	return nil
-}
-
-// fetch returns the entries that lead from the edge to target. Failing that, it returns the sizes
-// of the sources that lack them, and those that had not finished answering.
-// The source that worked last gets a short start, so the others are seldom asked.
-func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [][]byte, sizes map[string]uint64, slow map[string]bool) {
-	type fetched struct {
-		entries  [][]byte
-		size     uint64
-		tooLarge bool
-	}
-	locations := f.monitor.followed()
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout+f.wait.extra+time.Duration(target.Size-f.edge.Size())*50*time.Microsecond)
-	defer cancel()
-	edge, best := f.edge, f.best // calls may outlast this method
-	ask := func(ctx context.Context, location string) (fetched, error) {
-		if best != "" && location != best {
-			sleep.For(ctx, followEvery/2)
-		}
-		buf := &segment.Buffer{Limit: segment.MaxHeld}
-		entries, size := provenlog.Extension(ctx, location, edge, target, buf)
-		return fetched{entries, size, buf.Full()}, ctx.Err()
-	}
-	sizes, slow = map[string]uint64{}, map[string]bool{}
-	for answer := range fetch.AtOnce(ctx, locations, ask) {
-		switch r := answer.Value; {
-		case r.entries != nil:
-			f.best, f.tooLarge = answer.From, false
-			return r.entries, nil, nil
-		case r.tooLarge:
-			f.tooLarge = true
-		case answer.Err != nil:
-			slow[answer.From] = true
-		case r.size > 0:
-			sizes[answer.From] = r.size
-		}
-	}
-	return nil, sizes, slow
 }

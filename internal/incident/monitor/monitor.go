@@ -172,7 +172,7 @@ func (m *monitor) followFrom(ctx context.Context, r *audit.Result) error {
 	} else {
 		m.auditor.Log.Printf("following from entry %d%s", edge.Size(), verdict)
 	}
-	f := &follower{monitor: m, replayed: r.Replay, edge: edge, audited: r.Head.Tree, rounds: map[checkpoint.Tree]bool{}}
+	f := &follower{monitor: m, open: openLog, replayed: r.Replay, edge: edge, audited: r.Head.Tree, rounds: map[checkpoint.Tree]bool{}}
 	f.own = owncopy.NewExtender(filepath.Join(m.auditor.Dir, workdir.CopyDir))
 	if m.standing().sealsFalse && IsFalseSeal(last, r.Replay) {
 		f.falseSeal = slices.Clone(last)

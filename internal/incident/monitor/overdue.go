@@ -1,6 +1,10 @@
 package monitor
 
-import "time"
+import (
+	"time"
+
+	"meridian.example/cadastre/internal/base/fetch"
+)
 
 // An entryWait decides when witnessed entries that no source shows count as withheld.
 type entryWait struct {
@@ -11,14 +15,18 @@ type entryWait struct {
 	extra time.Duration
 }
 
+func (w *entryWait) begin(asked time.Time) {
+	if w.since.IsZero() {
+		w.since, w.moved, w.sizes = asked, asked, map[string]uint64{}
+	}
+}
+
 // overdue takes a search that began at asked and failed: the sizes of the sources that
 // answered, and how many were still answering. Entries are on their way while a quorum
 // of sources grows or is slow, which one liar cannot feign. The log key can feed
 // honest mirrors drop by drop, so that excuse ends after staleAfter.
 func (w *entryWait) overdue(asked time.Time, sizes map[string]uint64, slow, quorum int) bool {
-	if w.since.IsZero() {
-		w.since, w.moved, w.sizes = asked, asked, map[string]uint64{}
-	}
+	w.begin(asked)
 	busy := slow
 	for name, size := range sizes {
 		if was, seen := w.sizes[name]; seen && size > was {
@@ -26,13 +34,28 @@ func (w *entryWait) overdue(asked time.Time, sizes map[string]uint64, slow, quor
 		}
 		w.sizes[name] = max(size, w.sizes[name])
 	}
-	if busy >= quorum && asked.Sub(w.since) < staleAfter {
+	if busy >= quorum && asked.Sub(w.since) < staleAfter && asked.After(w.moved) {
 		w.moved = asked
 	}
 	if slow >= quorum {
 		w.extra += fetchTimeout
 	}
 	return asked.Sub(w.moved) >= withheldAfter
+}
+
+// gained takes the true entries that a search brought, before it broke off. While they come at a fair
+// rate nothing is withheld. At less, they only renew the excuse of a quorum that is slow.
+func (w *entryWait) gained(entries [][]byte, asked time.Time) {
+	var bytes int64
+	for _, e := range entries {
+		bytes += int64(len(e))
+	}
+	if bytes > 0 {
+		w.begin(asked)
+		if w.since = time.Now(); fetch.FairTime(bytes) >= time.Since(asked) {
+			w.moved = time.Now()
+		}
+	}
 }
 
 // A sizeAhead is a size that witnesses have reported, and the follower has not reached.

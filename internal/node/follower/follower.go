@@ -124,7 +124,8 @@ func follow(ctx context.Context, c *checker, up *upstreams, startFrom string) {
 	}
 	for complained := (time.Time{}); ctx.Err() == nil; {
 		c.seekTrueSeal(ctx)
-		o := c.shownOr(up.next(ctx, c.legitimate.cosigned))
+		edge, _ := c.archive.Log.Edge() // No entries extend the empty one in its place, and the catch-up meets the error again.
+		o := c.shownOr(up.next(ctx, c.legitimate.cosigned, edge))
 		if o == nil {
 			continue
 		}

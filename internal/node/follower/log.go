@@ -7,20 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/trust"
 )
-
-// Entries that take longer than tilesLimit to come, or more than tilesBytes to hold, are left to a catch-up.
-const tilesLimit, tilesBytes = 2 * time.Second, 2 * api.MaxRoundsBytes
 
 // errFork means that a fully cosigned checkpoint does not extend the one that was followed.
 var errFork = errors.New("two fully cosigned checkpoints disagree, so more cosigners have failed than the registry allows for")
@@ -37,11 +32,12 @@ func (c *checker) extendLog(ctx context.Context, o *offer) ([][]byte, error) {
 		}
 	}
 	var err error
-	entries := c.fewEntries(ctx, o)
-	if entries != nil {
-		err = c.archive.Log.Append(entries)
-	} else {
-		err = c.catchUp(ctx, o)
+	var entries [][]byte
+	if len(o.entries) > 0 && o.first == c.archive.Log.Size() {
+		entries, err = o.entries, c.archive.Log.Append(o.entries)
+	}
+	if err == nil && (entries == nil || c.archive.Log.Size() < o.note.Size) {
+		entries, err = nil, c.catchUp(ctx, o)
 	}
 	if at := c.legitimate; err == nil && at.note != nil && !o.recoveredSince(at.cosigned) {
 		if root, unread := c.archive.Log.Root(at.note.Size); unread != nil || root != at.note.Root {
@@ -57,23 +53,6 @@ func (c *checker) holds(tree checkpoint.Tree) bool {
 	}
 	root, err := c.archive.Log.Root(tree.Size)
 	return err == nil && root == tree.Root
-}
-
-// fewEntries returns the proven entries that the log lacks of an offer, if its upstream gives them at once, or else nil.
-func (c *checker) fewEntries(ctx context.Context, o *offer) [][]byte {
-	edge, err := c.archive.Log.Edge()
-	if err != nil || o.from == "" || edge.Size() >= o.note.Size || o.note.Size-edge.Size() > api.MaxRoundsEntries {
-		return nil
-	}
-	if provenlog.Extends(edge, o.entries, o.note.Tree) {
-		return o.entries
-	}
-	ctx, cancel := context.WithTimeout(ctx, tilesLimit)
-	defer cancel()
-	return c.upstreams.firstToGive(ctx, o.from, func(ctx context.Context, url string) [][]byte {
-		entries, _ := provenlog.Extension(ctx, url, edge, o.note.Tree, &segment.Buffer{Limit: tilesBytes})
-		return entries
-	})
 }
 
 // catchUp takes each part of the log from whichever upstream proves it.

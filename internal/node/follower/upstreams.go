@@ -2,7 +2,6 @@ package follower
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -10,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/base/sleep"
@@ -24,9 +22,9 @@ import (
 // may lie, hang or trail, so all upstreams are also asked for their checkpoints, and overtake it.
 const (
 	pollEvery = time.Second
-	// callLimit is far longer than a feed waits for news.
+	// callLimit is for a checkpoint alone.
 	callLimit = 15 * time.Second
-	// feedGrace is how long the feed gets to bring a checkpoint that another upstream has shown.
+	// feedGrace is how long the feed may send next to nothing of a checkpoint that another upstream has shown.
 	feedGrace = 400 * time.Millisecond
 	// A feed is passed over for failedPause if it brings nothing new, and for liedPause if it brings false entries.
 	failedPause, liedPause = 200 * time.Millisecond, 10 * time.Second
@@ -67,10 +65,12 @@ func (c cosigned) recoveredSince(old cosigned) bool {
 	return old.number.Less(c.number) && old.note != nil && c.chain.Current().Context != old.chain.Current().Context
 }
 
-// An offer is a checkpoint that an upstream has shown. Its entries are unverified, and end at the checkpoint if they are true.
+// An offer is a checkpoint that an upstream has shown.
 type offer struct {
 	cosigned
-	from    string
+	from string
+	// entries are proven to be the checkpoint's, from the index first on. They may end before it does.
+	first   uint64
 	entries [][]byte
 }
 
@@ -80,6 +80,7 @@ type upstreams struct {
 	web       *http.Client
 	cosigners *cosign.Client
 	log       *slog.Logger
+	trials    fetch.Trials
 
 	mu sync.Mutex
 	// started is when the process started, or last thawed. Answers to earlier questions do not show the present.
@@ -274,23 +275,6 @@ func (u *upstreams) consider(ctx context.Context, url string, file []byte) (cosi
 	return c, true
 }
 
-// next returns a checkpoint that is newer than at, or nil if none comes for a while.
-func (u *upstreams) next(ctx context.Context, at cosigned) *offer {
-	if url := u.feed(); url == "" {
-		waiting, cancel := context.WithTimeout(ctx, failedPause)
-		defer cancel()
-		u.awaitNewer(waiting, at)
-	} else if o := u.askFeed(ctx, url, at); o != nil {
-		return o
-	} else {
-		u.shun(url, failedPause)
-	}
-	if best, _ := u.newest(); best.newer(at) {
-		return &best
-	}
-	return nil
-}
-
 // feed returns the upstream to be fed by, or "" if all have just failed.
 func (u *upstreams) feed() string {
 	u.mu.Lock()
@@ -308,51 +292,9 @@ func (u *upstreams) feed() string {
 func (u *upstreams) shun(url string, pause time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.shunned[url] = time.Now().Add(pause)
-}
-
-// askFeed returns nil if the feed fails, brings no news, or is overtaken.
-func (u *upstreams) askFeed(ctx context.Context, url string, at cosigned) *offer {
-	call, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		u.awaitNewer(call, at)
-		sleep.For(call, feedGrace)
-		cancel()
-	}()
-	path := fmt.Sprintf("%s?after=%d&cosigned=%d", api.PathRounds, at.number.Size, max(0, at.time.Unix()))
-	reply, err := u.get(call, url, path, api.MaxRoundsBytes+4*api.MaxRoundsEntries+checkpoint.MaxNoteBytes)
-	if err != nil {
-		return nil
+	if until := time.Now().Add(pause); until.After(u.shunned[url]) {
+		u.shunned[url] = until
 	}
-	rounds, err := api.ParseRounds(reply)
-	if err != nil {
-		return nil
-	}
-	if c, ok := u.consider(call, url, rounds.Checkpoint); ok && c.newer(at) {
-		return &offer{c, url, rounds.Entries}
-	}
-	return nil
-}
-
-// firstToGive returns the first entries that read gets from any upstream, or nil. It begins with the one
-// that showed their checkpoint. That one may drag them out, and must not set the follower's pace.
-func (u *upstreams) firstToGive(ctx context.Context, first string, read func(ctx context.Context, url string) [][]byte) [][]byte {
-	urls := distinct(append([]string{first}, u.urls()...))
-	ask := func(ctx context.Context, url string) offer { return offer{from: url, entries: read(ctx, url)} }
-	pause := failedPause
-	for given := range fetch.InTurn(ctx, new(fetch.Turns), feedGrace, urls, ask) {
-		if given.entries == nil && given.from == first {
-			pause = liedPause
-		} else if given.entries != nil {
-			if given.from != first {
-				u.shun(first, pause)
-			}
-			return given.entries
-		}
-	}
-	u.shun(first, liedPause)
-	return nil
 }
 
 func (u *upstreams) awaitNewer(ctx context.Context, at cosigned) {

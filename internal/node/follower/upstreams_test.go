@@ -15,14 +15,11 @@ func TestAFeedThatDragsItsEntriesOutIsOvertakenAndLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		u := newUpstreams(Config{Trust: chain, From: []string{"one", "other"}}, chain, nil, nil)
 		dragging, began := u.feed(), time.Now()
-		entries := u.firstToGive(t.Context(), dragging, func(ctx context.Context, url string) [][]byte {
-			if url == dragging {
-				sleep.For(ctx, tilesLimit-time.Millisecond)
-			}
-			return [][]byte{{1}}
+		u.readFromAny(t.Context(), dragging, 1, func(ctx context.Context, url string) bool {
+			return url != dragging || sleep.For(ctx, 2*time.Second)
 		})
-		if took := time.Since(began); entries == nil || took >= nearLag || u.feed() == dragging {
-			t.Errorf("it has %d entries after %v, and is fed by %q while %q drags", len(entries), took, u.feed(), dragging)
+		if took := time.Since(began); took >= nearLag || u.feed() == dragging {
+			t.Errorf("it has the entries after %v, and is fed by %q while %q drags", took, u.feed(), dragging)
 		}
 	})
 }
