@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client/internal/transport"
+	"meridian.example/cadastre/internal/base/fetch"
 )
 
 var errOvertaken = errors.New("another replica saved the change first")
@@ -245,11 +246,20 @@ func (r *writeRequest) post(ctx context.Context, e *endpoint) delivery {
 		return d
 	}
 	return e.load.during(func() delivery {
-		if len(r.body) > mostLateBytes {
-			return submit(r.limit)
-		}
-		return withinTurn(r.limit, e, submit)
+		return withinTurn(r.turn(ctx), e, func(limit time.Duration) delivery { return submit(limit + r.slowestUpload()) })
 	})
+}
+
+// slowestUpload is how long the request may be on its way.
+func (r *writeRequest) slowestUpload() time.Duration { return fetch.FairTime(int64(len(r.body))) }
+
+// turn is how long one replica gets before the next is sent the request too. Buffers on the way hide how far an
+// upload has come, and a second would take half of the link from it. So documents may take half of the time that is left.
+func (r *writeRequest) turn(ctx context.Context) time.Duration {
+	if !r.hasDocuments {
+		return r.limit
+	}
+	return max(r.limit, min(r.slowestUpload(), time.Until(transport.Deadline(ctx, 0))/2))
 }
 
 func (r *writeRequest) exchange(ctx context.Context, limit time.Duration, e *endpoint, pool *transport.Pool, path string, body []byte) delivery {

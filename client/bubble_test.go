@@ -75,7 +75,7 @@ func (l *pipeListener) dial() (net.Conn, error) {
 	near, far := net.Pipe()
 	select {
 	case l.accepted <- far:
-		return near, nil
+		return localPipe{near}, nil
 	case <-l.closed:
 		return nil, syscall.ECONNREFUSED
 	}
@@ -92,3 +92,8 @@ func (l *pipeListener) Accept() (net.Conn, error) {
 
 func (l *pipeListener) Close() error   { close(l.closed); return nil }
 func (l *pipeListener) Addr() net.Addr { return new(net.TCPAddr) }
+
+// A localPipe says that it stays on this machine, as it does, so that documents may cross it.
+type localPipe struct{ net.Conn }
+
+func (localPipe) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)} }

@@ -35,6 +35,9 @@ type failover struct {
 	rounds int
 	// open counts a read's attempts that are under way, at each replica.
 	open map[*endpoint]int
+	// keptWaiting is set once a read has left the link to a long reply. Each turn in the call's second half is then hurriedTurn.
+	keptWaiting bool
+	hurriedTurn time.Duration
 	// timeouts counts a write's requests that ran out of time.
 	timeouts int
 	// lateReplies brings the replies to those, if they come after all.

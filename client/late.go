@@ -13,14 +13,11 @@ import (
 
 // In an overload a replica may take longer than its turn. The next is asked then, but the request stays
 // open: closing it would leave the change in doubt for good, though every replica refuses it.
-// Its reply counts whenever it comes, since the next replica may need just as long.
+// Its reply counts whenever it comes, since the next replica may need just as long. So it is with
+// a long request on a slow link, which is nearer to its end than the next.
 
-const (
-	// lateLasts is a little more than a replica takes to call a write unknown.
-	lateLasts = 11 * time.Second
-	// A request of over mostLateBytes may still be on its way, and would take the link from the next.
-	mostLateBytes = 64 << 10
-)
+// lateLasts is a little more than a replica takes to call a write unknown.
+const lateLasts = 11 * time.Second
 
 // A lateRequest has outlasted its turn.
 type lateRequest struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client/internal/transport"
 )
 
 var errLate = errors.New("it gave no answer in time")
@@ -147,16 +148,39 @@ func (t *failover) countOpen() (n int) {
 	return n
 }
 
-// awaitTurn waits until e fails or is late, or ctx ends.
+// steadyBytes is how much of a long reply must come in each readAttempt, for its replica to be left the link.
+const steadyBytes = 64 << 10
+
+// awaitTurn waits until e fails or is late, or ctx ends. It is not late while a long reply comes steadily: if the link
+// is what is slow, another attempt would only share it. Liars can send steadily too, one after another. So that
+// holds for the first half of the call, after which the replicas that it has kept waiting are asked sooner than usual.
 func (t *failover) awaitTurn(ctx context.Context, e *endpoint, failures <-chan failure) {
-	late := time.NewTimer(readAttempt)
+	half := t.began.Add(transport.Deadline(ctx, 0).Sub(t.began) / 2)
+	first := readAttempt
+	if t.keptWaiting {
+		first = min(readAttempt, max(time.Until(half), t.hurriedTurn))
+	}
+	late := time.NewTimer(first)
 	defer late.Stop()
-	for !t.hasFailed(e) {
+	for tiles, long := e.TileBytes.Load(), e.LongBytes.Load(); !t.hasFailed(e); {
 		select {
 		case f := <-failures:
 			t.noteEnd(f)
 		case <-late.C:
-			t.fail(e, errLate)
+			newTiles, newLong := e.TileBytes.Load()-tiles, e.LongBytes.Load()-long
+			tiles, long = tiles+newTiles, long+newLong
+			switch isPast := !time.Now().Before(half); {
+			case isPast && t.keptWaiting:
+				t.failed = append(t.failed, failure{e, errLate}) // which is no reason to shun it
+			case isPast || newTiles+newLong < steadyBytes:
+				t.fail(e, errLate)
+			default:
+				t.keptWaiting = true
+				if newLong > newTiles { // A scan keeps the tiles that it has, but a long reply counts only once it has ended.
+					t.hurriedTurn = readAttempt / 2
+				}
+				late.Reset(min(readAttempt, time.Until(half)))
+			}
 		case <-ctx.Done():
 			t.failed = append(t.failed, failure{e, errLate})
 		}

@@ -47,12 +47,9 @@ type picker func(*entry.Change) bool
 
 // scanOn reads some more of head's log, but no entry from end on. Entries that a recovery gave up are passed over.
 func (c *Client) scanOn(ctx context.Context, head *Head, s *scan, end uint64, pick picker) error {
-	first, turn := s.Next, newLinkTurn()
-	more, err := read(ctx, c, func(ctx context.Context, e *endpoint, _ *Head) (more scan, _ *Head, err error) {
-		err = turn.run(ctx, e, func() (err error) {
-			more, err = readStretch(ctx, e, head, first, end, pick)
-			return err
-		})
+	first := s.Next
+	more, err := read(ctx, c, func(ctx context.Context, e *endpoint, _ *Head) (scan, *Head, error) {
+		more, err := readStretch(ctx, e, head, first, end, pick)
 		return more, nil, err
 	})
 	if err != nil {

@@ -6,14 +6,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"io"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"meridian.example/cadastre/internal/base/direct"
 )
 
 // DialNetwork opens every connection. The client's tests replace it, to run on a simulated clock.
@@ -48,20 +45,35 @@ func dialTLS(connect fasthttp.DialFuncWithTimeout, config *tls.Config, host stri
 	}
 }
 
-// dialCounting returns a dial whose connections add what they receive to total.
-func dialCounting(total *atomic.Int64) fasthttp.DialFuncWithTimeout {
+// dialCounting returns a dial whose connections add to total what they receive of each reply, past its first so many bytes.
+func dialCounting(dial fasthttp.DialFuncWithTimeout, total *atomic.Int64, past int) fasthttp.DialFuncWithTimeout {
 	return func(address string, timeout time.Duration) (net.Conn, error) {
 		conn, err := dial(address, timeout)
 		if err != nil {
 			return nil, err
 		}
-		return countingConn{conn, direct.Counted(conn, total)}, nil
+		return &countingConn{Conn: conn, total: total, past: past}, nil
 	}
 }
 
+// A countingConn carries one request at a time.
 type countingConn struct {
 	net.Conn
-	counted io.Reader
+	total *atomic.Int64
+	// reply is the bytes since the last request, which count once they exceed past.
+	reply atomic.Int64
+	past  int
 }
 
-func (c countingConn) Read(p []byte) (int, error) { return c.counted.Read(p) }
+func (c *countingConn) Write(p []byte) (int, error) {
+	c.reply.Store(0)
+	return c.Conn.Write(p)
+}
+
+func (c *countingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.reply.Add(int64(n)) > int64(c.past) {
+		c.total.Add(int64(n))
+	}
+	return n, err
+}

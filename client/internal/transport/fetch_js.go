@@ -21,7 +21,9 @@ import (
 // A Pool is the limits on one kind of request. The connections are the browser's.
 type Pool struct {
 	maxReply int64
-	received *atomic.Int64
+	// received counts each reply, but for its first uncounted bytes.
+	received  *atomic.Int64
+	uncounted int64
 	// private is set if requests may carry documents.
 	private bool
 }
@@ -40,11 +42,13 @@ func (*pipeline) pays(int32) bool { return false }
 func (*pipeline) get(string, time.Time) ([]byte, error) { return nil, errors.ErrUnsupported }
 
 func (n *Node) connect(*url.URL, *tls.Config) {
-	pool := func(maxReply int64) *Pool { return &Pool{maxReply: maxReply, received: new(atomic.Int64)} }
+	pool := func(maxReply int64) *Pool {
+		return &Pool{maxReply: maxReply, received: &n.LongBytes, uncounted: shortReply}
+	}
 	n.Reads, n.Records = pool(maxReadBytes), pool(trust.MaxFileBytes)
 	n.Writes, n.Histories, n.Documents = pool(history.MaxReplyBytes), pool(history.MaxReplyBytes), pool(history.MaxReplyBytes)
 	n.Tiles = &Pool{maxReply: maxTileBytes, received: &n.TileBytes}
-	n.Documents.private = true
+	n.Documents.private, n.Writes.received = true, new(atomic.Int64)
 }
 
 func (n *Node) Close() {}
@@ -68,7 +72,8 @@ func (n *Node) exchangeOnce(pool *Pool, target string, body []byte, until time.T
 		return err
 	}
 	defer resp.Body.Close()
-	reply, err := io.ReadAll(direct.Counted(io.LimitReader(resp.Body, pool.maxReply+1), pool.received))
+	limited := io.LimitReader(resp.Body, pool.maxReply+1)
+	reply, err := io.ReadAll(io.MultiReader(io.LimitReader(limited, pool.uncounted), direct.Counted(limited, pool.received)))
 	if err != nil {
 		return err
 	}

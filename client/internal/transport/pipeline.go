@@ -27,8 +27,9 @@ const (
 // of a lookup's cost at both ends is system calls, which a burst shares. Unlike
 // fasthttp.PipelineClient, it limits the size of a reply.
 type pipeline struct {
-	pool   *fasthttp.HostClient // for its address and settings
-	claims *Claims
+	pool    *fasthttp.HostClient // for its address and settings
+	connect fasthttp.DialFuncWithTimeout
+	claims  *Claims
 	// head and tail go around a request's target.
 	head, tail string
 
@@ -148,7 +149,7 @@ func (p *pipeline) take(burst []*call, l *pipelinedConn) ([]*call, *pipelinedCon
 }
 
 func (p *pipeline) dial() (*pipelinedConn, error) {
-	conn, err := p.pool.DialTimeout(p.pool.Addr, ReadAttempt)
+	conn, err := p.connect(p.pool.Addr, ReadAttempt)
 	if err != nil {
 		return nil, err
 	}

@@ -33,8 +33,8 @@ func (n *Node) connect(u *url.URL, config *tls.Config) {
 		}
 		return plain
 	}
-	connect := secured(dial)
-	pool := func(size, maxReply int) *fasthttp.HostClient {
+	connect, forReads := secured(dial), secured(dialCounting(dial, &n.LongBytes, shortReply))
+	pool := func(size, maxReply int, connect fasthttp.DialFuncWithTimeout) *fasthttp.HostClient {
 		return &fasthttp.HostClient{
 			Addr:                fasthttp.AddMissingPort(u.Host, secure),
 			IsTLS:               secure,
@@ -49,17 +49,17 @@ func (n *Node) connect(u *url.URL, config *tls.Config) {
 			DisablePathNormalizing:    true,
 		}
 	}
-	n.Reads = pool(1024, maxReadBytes)
-	n.Writes = pool(4096, history.MaxReplyBytes)
-	n.Histories = pool(1024, history.MaxReplyBytes)
-	n.Tiles = pool(1024, maxTileBytes)
-	n.Records = pool(4, trust.MaxFileBytes)
-	n.Tiles.DialTimeout = secured(dialCounting(&n.TileBytes))
-	n.Documents = n.Writes
+	n.Reads = pool(1024, maxReadBytes, forReads)
+	n.Writes = pool(4096, history.MaxReplyBytes, connect)
+	n.Histories = pool(1024, history.MaxReplyBytes, forReads)
+	n.Tiles = pool(1024, maxTileBytes, secured(dialCounting(dial, &n.TileBytes, 0)))
+	n.Records = pool(4, trust.MaxFileBytes, forReads)
+	n.Documents = pool(n.Writes.MaxConns, n.Writes.MaxResponseBodySize, forReads)
 	if !secure {
-		n.Documents = pool(n.Writes.MaxConns, n.Writes.MaxResponseBodySize)
 		n.Documents.DialTimeout = func(address string, timeout time.Duration) (net.Conn, error) {
-			conn, err := direct.DialLoopback(address, func() (net.Conn, error) { return n.Writes.DialTimeout(address, timeout) })
+			conn, err := direct.DialLoopback(address, func() (net.Conn, error) {
+				return dialCounting(n.Writes.DialTimeout, &n.LongBytes, shortReply)(address, timeout)
+			})
 			if err != nil {
 				return nil, dialError{err}
 			}
@@ -67,10 +67,11 @@ func (n *Node) connect(u *url.URL, config *tls.Config) {
 		}
 	}
 	n.pipeline = &pipeline{
-		pool:   n.Reads,
-		claims: &n.Claims,
-		head:   "GET " + strings.TrimSuffix(u.EscapedPath(), "/"),
-		tail:   " HTTP/1.1\r\nHost: " + u.Host + "\r\n\r\n",
+		pool:    n.Reads,
+		connect: connect,
+		claims:  &n.Claims,
+		head:    "GET " + strings.TrimSuffix(u.EscapedPath(), "/"),
+		tail:    " HTTP/1.1\r\nHost: " + u.Host + "\r\n\r\n",
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	// ReadAttempt limits a dial, a burst of lookups, and a request whose context sets no deadline.
 	ReadAttempt  = 2 * time.Second
 	maxReadBytes = 8 << 20
+	// shortReply is more than a lookup's reply takes, as a rule.
+	shortReply = 16 << 10
 	// maxTileBytes is the size of a tile of the largest entries, each after its length.
 	maxTileBytes = torchwood.TileWidth * (2 + entry.MaxSize)
 )
@@ -41,7 +43,9 @@ type Node struct {
 	Tiles *Pool
 	// TileBytes counts what that pool has received.
 	TileBytes atomic.Int64
-	// Documents is Writes, or without TLS a pool that stays on this machine.
+	// LongBytes counts what has come of other reads' long replies. Short ones say nothing of a request that is late, however many they are.
+	LongBytes atomic.Int64
+	// Documents is for requests that carry or fetch them. Without TLS it stays on this machine.
 	Documents *Pool
 	pipeline  *pipeline
 	// Reading counts the reads under way.
