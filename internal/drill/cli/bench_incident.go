@@ -26,7 +26,7 @@ var (
 	narrowLinks = []string{"100@30ms", "50@150ms", "15@300ms"}
 )
 
-var boardFlags = []string{"sittings", "sitting-link", "updates", "spare-link", "ruling-from-start", "members"}
+var boardFlags = []string{"sittings", "sitting-link", "updates", "spare-link", "ruling-from-start", "bare-quorum", "members"}
 
 type incidentFlags struct {
 	rehearsal.IncidentOptions
@@ -74,6 +74,7 @@ func benchIncidentCommand() *cobra.Command {
 	flags.IntVar(&f.board.Updates, "updates", 200, "how many updates members send each second until the fence")
 	flags.StringVar(&f.spareLink, "spare-link", "", "have a trustee vanish after the fence, and an empty spare start on this `MBIT@ROUND-TRIP`")
 	flags.BoolVar(&f.board.RulingFromStart, "ruling-from-start", false, "have the ruling reach the first entry, so that no base is of use")
+	flags.BoolVar(&f.board.BareQuorum, "bare-quorum", false, "leave only a quorum of good witnesses: the others are killed, frozen or lying")
 	flags.BoolVar(&f.ByFiles, "by-files", false, "people carry files in place of the mailbox, as releases up to 0.16.0 need")
 	flags.IntVar(&f.Replicas, "replicas", 1, "how many new replicas start; each goes on to copy the log")
 	flags.DurationVar(&f.WatchLimit, "watch-limit", 3*time.Minute, "stop the member's watch after this long; 0 for never")

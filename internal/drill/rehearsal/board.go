@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"meridian.example/cadastre/bases"
-	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/load"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -28,6 +27,8 @@ type BoardOptions struct {
 	Spare *Means
 	// RulingFromStart has the ruling reach the first entry, so that no base is of use.
 	RulingFromStart bool
+	// BareQuorum leaves only a quorum of good witnesses. Half of those that are down are frozen, and the rest that can be spared lie.
+	BareQuorum bool
 }
 
 // BoardResult is what only the board's incident measures.
@@ -119,10 +120,7 @@ func (b *board) setUp(ctx context.Context) (err error) {
 		}
 	}
 	// The witnesses that are down in the incident were up for the upkeep, which lists bases only once nearly all have shown that they can read that.
-	var down []*cluster.Node
-	for _, n := range in.expected.Down {
-		down = append(down, in.cluster.Witnesses[n])
-	}
+	down := in.witnesses(in.expected.Down)
 	if err := errors.Join(in.cluster.Start(ctx, down...), in.cluster.Wait(ctx, down...)); err != nil {
 		return err
 	}
@@ -136,7 +134,7 @@ func (b *board) setUp(ctx context.Context) (err error) {
 	b.logBytes, err1 = in.Dir.EntryBytes(0, in.expected.Head.Size)
 	b.entryBytes, err2 = in.Dir.EntryBytes(b.result.Base, in.expected.Head.Size)
 	b.liar, err = in.startLyingMirror()
-	return errors.Join(err, err1, err2, in.cluster.Kill(down...))
+	return errors.Join(err, err1, err2, b.spoilWitnesses(ctx, down))
 }
 
 // needs returns the bytes that a party cannot do without, and says what they are.

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/drill/liar"
 )
 
 // strike starts the members' updates, and the faults. Those go by the progress of the slowest trustee, so
@@ -41,6 +43,30 @@ func (b *board) strike(ctx context.Context) {
 			in.abort(err)
 		}
 	})
+}
+
+// spoilWitnesses takes away those that are down in the incident, and with BareQuorum all others that can be spared.
+func (b *board) spoilWitnesses(ctx context.Context, down []*cluster.Node) error {
+	in := b.in
+	if !b.BareQuorum {
+		return in.cluster.Kill(down...)
+	}
+	chain, err := in.cluster.Chain()
+	if err != nil {
+		return err
+	}
+	var up []int
+	for n := range in.cluster.Witnesses {
+		if !slices.Contains(in.expected.Down, n) {
+			up = append(up, n)
+		}
+	}
+	frozen, killed, liars := down[:len(down)/2], down[len(down)/2:], up[chain.Current().Config.Witnesses.Quorum:]
+	in.Log.Printf("%d witnesses are killed, %d are frozen and %d lie", len(killed), len(frozen), len(liars))
+	if err := errors.Join(in.cluster.Pause(frozen...), in.cluster.Kill(slices.Concat(killed, in.witnesses(liars))...)); err != nil {
+		return err
+	}
+	return in.serveLiars(ctx, liars, []liar.Mode{liar.Forked, liar.Phantom, liar.Stale, liar.BadSignature}, nil)
 }
 
 // callSpare has the first trustee vanish, and another start with nothing but a key and the trust file.

@@ -21,7 +21,18 @@ import (
 // log key, and those that invent a history invent the same one. One of them
 // answers at the addresses of the witnesses that are down as well.
 func (r *run) startLiars(ctx context.Context) error {
-	if len(r.expected.Liars) == 0 {
+	dice := rand.New(rand.NewPCG(r.expected.Seed, 0))
+	// With two seeds in three, most liars tell the same lie.
+	modes := []liar.Mode{liar.Stale, liar.Phantom, liar.Forked}
+	if dice.IntN(3) > 0 {
+		modes = modes[dice.IntN(len(modes)):][:1]
+	}
+	return r.serveLiars(ctx, r.expected.Liars, modes, r.expected.Down)
+}
+
+// serveLiars has witnesses that are not running tell these lies in turn. The first also answers at the addresses of those in posedAs.
+func (r *run) serveLiars(ctx context.Context, liars []int, modes []liar.Mode, posedAs []int) error {
+	if len(liars) == 0 {
 		return nil
 	}
 	chain, err := r.cluster.Chain()
@@ -31,14 +42,7 @@ func (r *run) startLiars(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var serving sync.WaitGroup
 	r.closers = append(r.closers, closer(func() { cancel(); serving.Wait() }))
-
-	dice := rand.New(rand.NewPCG(r.expected.Seed, 0))
-	// With two seeds in three, most liars tell the same lie.
-	modes := []liar.Mode{liar.Stale, liar.Phantom, liar.Forked}
-	if dice.IntN(3) > 0 {
-		modes = modes[dice.IntN(len(modes)):][:1]
-	}
-	for i, n := range r.expected.Liars {
+	for i, n := range liars {
 		node, key := r.cluster.Witnesses[n], r.expected.Key(history.Name("witness", n))
 		w, err := witness.New(witness.Config{Dir: node.Dir, Key: key, Chain: chain})
 		if err != nil {
@@ -51,9 +55,7 @@ func (r *run) startLiars(ctx context.Context) error {
 		addresses := []*cluster.Node{node}
 		switch i {
 		case 0:
-			for _, down := range r.expected.Down {
-				addresses = append(addresses, r.cluster.Witnesses[down])
-			}
+			addresses = append(addresses, r.witnesses(posedAs)...)
 		case 1:
 			handler = withOldAnswer(handler, chain.Current(), node.Name, key)
 		}
@@ -73,6 +75,13 @@ func (r *run) startLiars(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (r *run) witnesses(numbers []int) (nodes []*cluster.Node) {
+	for _, n := range numbers {
+		nodes = append(nodes, r.cluster.Witnesses[n])
+	}
+	return nodes
 }
 
 // withOldAnswer replies to every fence with a well-signed answer to another order.
