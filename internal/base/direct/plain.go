@@ -126,18 +126,31 @@ func (p Proxies) isNear(host netip.Addr) bool {
 // forwardedPlain reports whether a proxy says that the request came to it from afar, in plain HTTP. Anybody can
 // send these headers, so they only ever deny. A proxy that sends none cannot be told from a caller on this machine.
 func (p Proxies) forwardedPlain(header func(string) []string) bool {
-	list := func(name string) []string {
-		return strings.Fields(strings.ReplaceAll(strings.ToLower(strings.Join(header(name), " ")), ",", " "))
-	}
-	if !slices.Contains(list("X-Forwarded-Proto"), "http") {
+	if !slices.Contains(listIn(header, "X-Forwarded-Proto"), "http") {
 		return false
 	}
-	hops := list("X-Forwarded-For")
-	if len(hops) == 0 {
-		return true
+	return !p.isNear(lastHop(header)) // what is no address is not near
+}
+
+// Caller is the address for which one of the proxies says that it sends a request, or else that of remote itself. A proxy that adds no
+// X-Forwarded-For lets its callers claim any. So use it only to divide what one of them could otherwise take whole.
+func (p Proxies) Caller(remote string, header func(name string) []string) netip.Addr {
+	if hop := lastHop(header); hop.IsValid() && p.isNear(hostOf(remote)) {
+		return hop
 	}
-	caller, _ := netip.ParseAddr(hops[len(hops)-1]) // the proxy adds the last, and what is no address is not near
-	return !p.isNear(caller.Unmap())
+	return hostOf(remote)
+}
+
+// lastHop is the one that the nearest proxy added. It is zero if there is none.
+func lastHop(header func(string) []string) (hop netip.Addr) {
+	if hops := listIn(header, "X-Forwarded-For"); len(hops) > 0 {
+		hop, _ = netip.ParseAddr(hops[len(hops)-1])
+	}
+	return hop.Unmap().WithZone("")
+}
+
+func listIn(header func(string) []string, name string) []string {
+	return strings.Fields(strings.ReplaceAll(strings.ToLower(strings.Join(header(name), " ")), ",", " "))
 }
 
 // Guard refuses the calls to next that would show documents to the network.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 
@@ -94,6 +95,21 @@ func TestURLThatWouldExposeDocumentsIsKnownInAdvance(t *testing.T) {
 	} {
 		if err := CheckURL(t.Context(), location); errors.Is(err, ErrPlain) != exposes {
 			t.Errorf("%s: %v", location, err)
+		}
+	}
+}
+
+func TestOnlyAProxyIsBelievedAboutItsCaller(t *testing.T) {
+	proxies := Proxies{netip.MustParsePrefix("192.0.2.8/32")}
+	for _, c := range []struct{ remote, hops, want string }{
+		{"192.0.2.8:1", "10.0.0.1, 2001:db8::1", "2001:db8::1"},
+		{"127.0.0.1:1", "::ffff:10.0.0.1", "10.0.0.1"},
+		{"192.0.2.8:1", "10.0.0.1, unknown", "192.0.2.8"},
+		{"192.0.2.8:1", "", "192.0.2.8"},
+		{"192.0.2.9:1", "10.0.0.1", "192.0.2.9"},
+	} {
+		if got := proxies.Caller(c.remote, http.Header{"X-Forwarded-For": {c.hops}}.Values); got.String() != c.want {
+			t.Errorf("from %s through %q the caller is %s, and not %s", c.remote, c.hops, got, c.want)
 		}
 	}
 }

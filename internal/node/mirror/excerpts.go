@@ -25,12 +25,13 @@ func (m *Mirror) excerpts() http.Handler {
 	parses, open := witness.NewTurns(excerptParses), new(witness.LongCalls)
 	return witness.NewUploads(excerptRoom).Charge(witness.Handler(func(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		done, err := open.Admit(w, r)
+		caller := m.config.Proxies.Caller(r.RemoteAddr, r.Header.Values)
+		done, err := open.Admit(w, r, caller)
 		if err != nil {
 			return nil, err
 		}
 		defer done()
-		rider, err := m.board(w, r, parses)
+		rider, err := m.board(w, r, caller, parses)
 		if err != nil {
 			return nil, err
 		}
@@ -41,7 +42,7 @@ func (m *Mirror) excerpts() http.Handler {
 	}))
 }
 
-func (m *Mirror) board(w http.ResponseWriter, r *http.Request, parses *witness.Turns) (*logindex.Rider, error) {
+func (m *Mirror) board(w http.ResponseWriter, r *http.Request, caller netip.Addr, parses *witness.Turns) (*logindex.Rider, error) {
 	if r.Method != http.MethodPost {
 		return nil, gate.Refuse(http.StatusMethodNotAllowed, "post a request for an excerpt")
 	}
@@ -67,8 +68,7 @@ func (m *Mirror) board(w http.ResponseWriter, r *http.Request, parses *witness.T
 	if q.Size > m.saved.Load() || !m.index.HasTree(q.Size, root) {
 		return nil, gate.Refuse(http.StatusUnprocessableEntity, "this mirror has no saved tree of %d entries with that root: ask another", q.Size)
 	}
-	from, _ := netip.ParseAddrPort(r.RemoteAddr) // All that have no address are one.
-	rider, err := m.index.Board(q, from.Addr())
+	rider, err := m.index.Board(q, caller)
 	if err != nil {
 		return nil, gate.Refuse(http.StatusTooManyRequests, "%v", err)
 	}

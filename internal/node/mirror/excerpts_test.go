@@ -72,22 +72,41 @@ func (w idleRider) Write([]byte) (int, error) {
 	return 0, io.ErrClosedPipe
 }
 
-func TestIdleReadersBehindAProxyTakeNeitherTheLeadersConnectionsNorTheProxysDisk(t *testing.T) {
+// idleRiders returns a function that asks for an excerpt, from a socket and through any hops, and takes none of it until ctx ends.
+func idleRiders(t *testing.T) (ask func(ctx context.Context, from string, hops ...string) (int, http.Header), riders *sync.WaitGroup) {
 	f := setUp(t)
 	f.save(logtest.Tiny(0, 0, 10)...)
 	tree := f.tree(f.leader.Log.Size())
 	f.save([]byte("that is saved"))
 	body := (&excerpt.Request{Size: tree.Size}).Bytes() // for nothing, so that the reply comes at once
-	var riders sync.WaitGroup
-	defer riders.Wait()
-	ask := func(ctx context.Context, from string) (int, http.Header) {
+	riders = new(sync.WaitGroup)
+	t.Cleanup(riders.Wait)
+	return func(ctx context.Context, from string, hops ...string) (int, http.Header) {
 		answered := make(chan int, 1)
 		w := idleRider{httptest.NewRecorder(), answered, ctx.Done()}
 		r := httptest.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprintf("%s?root=%s", api.PathExcerpt, entry.Hash(tree.Root)), bytes.NewReader(body))
-		r.RemoteAddr = from
+		r.RemoteAddr, r.Header["X-Forwarded-For"] = from, hops
 		riders.Go(func() { (*f.handler.Load()).ServeHTTP(w, r) })
 		return await(t, answered), w.Header()
+	}, riders
+}
+
+func TestOneCallerBehindAProxyLeavesPlacesForTheOthers(t *testing.T) {
+	ask, _ := idleRiders(t)
+	const proxy = "127.0.0.1:1"
+	places := 0
+	for i := range witness.MaxLongCalls {
+		if status, _ := ask(t.Context(), proxy, fmt.Sprintf("10.0.%d.%d, 192.0.2.1", i/256, i%256)); status == http.StatusOK { // it makes the first hop up
+			places++
+		}
 	}
+	if status, _ := ask(t.Context(), proxy, "192.0.2.2"); status != http.StatusOK || places != witness.MaxProxiedCalls {
+		t.Errorf("a stranger has %d places, and a member behind the same proxy gets %d", places, status)
+	}
+}
+
+func TestIdleReadersBehindAProxyTakeNeitherTheLeadersConnectionsNorTheProxysDisk(t *testing.T) {
+	ask, riders := idleRiders(t)
 	const proxy = "192.0.2.1:1"
 	ctx, letGo := context.WithCancel(t.Context())
 	defer letGo()

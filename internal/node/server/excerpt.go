@@ -39,7 +39,7 @@ func (s *Server) excerpt(ctx *fasthttp.RequestCtx) error {
 			return err
 		}
 		q.OnlyIndexes = ctx.QueryArgs().Has(excerpt.IndexesParameter)
-		rider, err := s.index.Board(q, addressOf(c.RemoteAddr()).Addr())
+		rider, err := s.index.Board(q, s.proxies.Caller(c.RemoteAddr().String(), headersOf(ctx)))
 		if err != nil {
 			return failure(api.CodeBusy, "%v", err)
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+
 	"github.com/valyala/fasthttp"
 	"golang.org/x/mod/sumdb/tlog"
 

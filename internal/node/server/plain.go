@@ -11,12 +11,16 @@ var errPlain = failure(api.CodeForbidden, "%v", direct.ErrPlainCall)
 
 // mayCarryDocuments reports whether a request is hidden from the network.
 func (s *Server) mayCarryDocuments(ctx *fasthttp.RequestCtx) bool {
-	return s.proxies.Allow(ctx.RemoteAddr().String(), ctx.IsTLS(), func(name string) (values []string) {
+	return s.proxies.Allow(ctx.RemoteAddr().String(), ctx.IsTLS(), headersOf(ctx))
+}
+
+func headersOf(ctx *fasthttp.RequestCtx) func(name string) []string {
+	return func(name string) (values []string) {
 		for _, value := range ctx.Request.Header.PeekAll(name) {
 			values = append(values, string(value))
 		}
 		return values
-	})
+	}
 }
 
 // OverTLS reports whether the client used HTTPS, to this server or to its proxy.

@@ -15,6 +15,8 @@ const (
 	maxConnectionsPerHost = 2048
 	// MaxLongCalls leaves a host half of those, since behind a proxy the leader is the same host as every stranger.
 	MaxLongCalls = maxConnectionsPerHost / 2
+	// MaxProxiedCalls is the part of those that one caller behind a proxy may have. Many members can share its address.
+	MaxProxiedCalls = MaxLongCalls / 8
 )
 
 // ServeHTTP runs an HTTP server with limits on time, headers and connections, and
@@ -87,12 +89,16 @@ func (h *hostCounts) track(conn net.Conn, state http.ConnState) {
 }
 
 // LongCalls counts the calls that anyone can keep open for minutes. The zero value is ready.
-type LongCalls struct{ counts hostCounts }
+type LongCalls struct{ hosts, callers hostCounts }
 
-// Admit counts a call until done is called, or refuses it if its host has MaxLongCalls open.
-func (l *LongCalls) Admit(w http.ResponseWriter, r *http.Request) (done func(), _ error) {
-	done = func() { l.counts.add(r.RemoteAddr, -1) }
-	if l.counts.add(r.RemoteAddr, 1) > MaxLongCalls {
+// Admit counts a call until done is called. It refuses one whose host has MaxLongCalls open, or for whose caller a proxy has MaxProxiedCalls.
+func (l *LongCalls) Admit(w http.ResponseWriter, r *http.Request, caller netip.Addr) (done func(), _ error) {
+	from, most := netip.AddrPortFrom(caller, 0).String(), MaxLongCalls
+	if hostOf(from) != hostOf(r.RemoteAddr) {
+		most = MaxProxiedCalls
+	}
+	done = func() { l.hosts.add(r.RemoteAddr, -1); l.callers.add(from, -1) }
+	if ofHost, ofCaller := l.hosts.add(r.RemoteAddr, 1), l.callers.add(from, 1); ofHost > MaxLongCalls || ofCaller > most {
 		done()
 		w.Header().Set("Connection", "close") // or it would keep one all the same
 		return nil, errNoTurn
