@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/segment"
@@ -65,7 +66,8 @@ func (a *Archive) DocumentUntil(ctx context.Context, k document.Key) ([]byte, er
 		data []byte
 		err  error
 	}
-	for r := range fetch.InTurn(ctx, &a.documentTurns, documentTurn, peers, func(ctx context.Context, p *Remote) reply {
+	transfer := fetch.Transfer{Look: documentTurn, Worth: entry.MaxDocument, Turns: &a.documentTurns}
+	for r := range fetch.OneWay(ctx, transfer, peers, func(ctx context.Context, p *Remote) reply {
 		data, err := remoteDocuments{ctx, p}.Get(k)
 		return reply{data, err}
 	}) {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/fetch/fetchtest"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/document"
@@ -197,4 +198,17 @@ func TestCopyBehindASlowHandshakeIsReached(t *testing.T) {
 	if _, shown := errors.AsType[*tls.CertificateVerificationError](err); !shown {
 		t.Errorf("it did not wait for the certificate: %v", err)
 	}
+}
+
+func TestADocumentCrossesANarrowLinkAboutOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		data, link := make(entry.Document, entry.MaxDocument), fetchtest.New(256<<10)
+		web := link.Client(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(data) }))
+		a := open(t, t.TempDir(), Options{Peers: []string{"http://127.0.0.1", "http://127.0.0.2", "http://127.0.0.3", "http://127.0.0.4"}, Client: web})
+		_, err := a.DocumentUntil(t.Context(), document.Key{Hash: data.Hash()})
+		if crossed := link.Bytes.Load(); err != nil || crossed > entry.MaxDocument*5/4 {
+			t.Errorf("%d bytes crossed for %d: %v", crossed, len(data), err)
+		}
+	})
 }

@@ -26,7 +26,7 @@ func (l unfetched) Read(first uint64, count int, buf *segment.Buffer) ([][]byte,
 	return l.Log.Read(first, count, buf)
 }
 
-// It is an accepted limit, in docs/limits.md: the blocks that it lacks may name those numbers too.
+// The blocks that it lacks may name those numbers too.
 func TestAHistoryIsRefusedAndNotCutShortWhileBlocksAreUnfetched(t *testing.T) {
 	log := append([][]byte{edit(0)}, slices.Repeat([][]byte{entry.Seal([32]byte{})}, segment.BlockSize)...)
 	forged, err := entry.ParseChange(log[0])
