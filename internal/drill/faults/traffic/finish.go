@@ -72,11 +72,11 @@ func (l *Load) Finish(ctx context.Context, documentKey *sig.PrivateKey, liars ..
 	places := make(chan struct{}, max(1, entriesAtOnce/head.Tree.Size))
 	read := func(url string, documents documentSource) {
 		readers.Go(func() {
-			// A node that waits for a place must not gain that time to catch up.
-			behind := awaitLog(ctx, patience, url, head.Tree.Size)
+			// A node that waits for a place must not gain that time to catch up, so it shows everything first.
+			count, failure := l.awaitCopy(ctx, patience, url, head.Tree.Size, documents)
 			places <- struct{}{}
 			defer func() { <-places }()
-			l.readCopy(ctx, patience, url, head.Tree.Size, errors.Join(failures[url], behind), documents)
+			l.readCopy(ctx, patience, promises.Copy{Node: url, Documents: count}, head.Tree.Size, errors.Join(failures[url], failure))
 		})
 	}
 	for _, replica := range last.options.Replicas {
@@ -163,24 +163,11 @@ func mirrorDocuments(ctx context.Context, url string, key *sig.PrivateKey) docum
 	}
 }
 
-// readCopy waits for a node that lacks something, but never asks again for what it has served.
-func (l *Load) readCopy(ctx context.Context, patience time.Duration, url string, size uint64, failure error, documents documentSource) {
+// readCopy records the log that a node serves.
+func (l *Load) readCopy(ctx context.Context, patience time.Duration, held promises.Copy, size uint64, failure error) {
 	var log [][]byte
-	failure = errors.Join(failure, persist(ctx, patience, func() error {
-		source := tiles.NewClient(ctx, url+"/log", web)
-		for have := uint64(len(log)); have < size; have = uint64(len(log)) {
-			entries, err := source.Read(have, int(min(size-have, 1024)), new(segment.Buffer))
-			if err != nil {
-				return fmt.Errorf("reading entries from %d: %w", have, err)
-			}
-			log = append(log, entries...)
-		}
-		return nil
-	}))
-	held := promises.Copy{Node: url, Tree: promises.TreeOf(log)}
-	if failure == nil && documents != nil {
-		held.Documents, failure = l.readDocuments(ctx, patience, log, documents)
-	}
+	failure = errors.Join(failure, scanLog(ctx, patience, held.Node, size, func(_ uint64, e []byte) { log = append(log, e) }))
+	held.Tree = promises.TreeOf(log)
 	if failure != nil {
 		held.Failure = failure.Error()
 	}
@@ -192,26 +179,33 @@ func (l *Load) readCopy(ctx context.Context, patience time.Duration, url string,
 	})
 }
 
-func (l *Load) readDocuments(ctx context.Context, patience time.Duration, log [][]byte, fetch documentSource) (count int, _ error) {
+// awaitCopy waits until a node has served the whole log and the evidence of the load's sales, which it counts. It keeps no entry.
+func (l *Load) awaitCopy(ctx context.Context, patience time.Duration, url string, size uint64, fetch documentSource) (count int, _ error) {
+	evidence := map[uint64]entry.Hash{}
+	err := scanLog(ctx, patience, url, size, func(index uint64, e []byte) {
+		if change, err := entry.ParseChange(e); err == nil {
+			if sale, ok := change.Op.(*entry.Transfer); ok && l.arena.Contains(sale.Range) && len(sale.Evidence) > 0 {
+				evidence[index] = sale.Evidence[0]
+			}
+		}
+	})
+	if err != nil || fetch == nil {
+		return 0, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(4)
-	for index, e := range log {
-		change, err := entry.ParseChange(e)
-		if err != nil {
-			continue
-		}
-		sale, ok := change.Op.(*entry.Transfer)
-		if !ok || !l.arena.Contains(sale.Range) || len(sale.Evidence) == 0 || ctx.Err() != nil {
-			continue
+	for index, hash := range evidence {
+		if ctx.Err() != nil {
+			break
 		}
 		count++
 		group.Go(func() error {
 			var document entry.Document
 			err := persist(ctx, patience, func() (err error) {
-				document, err = fetch(uint64(index), sale.Evidence[0])
+				document, err = fetch(index, hash)
 				return err
 			})
-			if err == nil && document.Hash() != sale.Evidence[0] {
+			if err == nil && document.Hash() != hash {
 				err = errors.New("it is altered")
 			}
 			if err != nil {
@@ -255,14 +249,19 @@ func (l *Load) readWitnesses(ctx context.Context, patience time.Duration, chain 
 	}
 }
 
-// awaitLog waits until a node serves an entry of each chunk of the log, the last entry among them.
-func awaitLog(ctx context.Context, patience time.Duration, url string, size uint64) error {
-	end := size
+// scanLog waits for a node that lacks an entry, but never asks again for what it has served.
+func scanLog(ctx context.Context, patience time.Duration, url string, size uint64, see func(index uint64, e []byte)) error {
+	var have uint64
 	return persist(ctx, patience, func() error {
 		source := tiles.NewClient(ctx, url+"/log", web)
-		for ; end > 0; end -= min(end, segment.ChunkSize) {
-			if _, err := source.Read(end-1, 1, new(segment.Buffer)); err != nil {
-				return fmt.Errorf("reading entry %d: %w", end-1, err)
+		for have < size {
+			entries, err := source.Read(have, int(min(size-have, 1024)), new(segment.Buffer))
+			if err != nil {
+				return fmt.Errorf("reading entries from %d: %w", have, err)
+			}
+			for _, e := range entries {
+				see(have, e)
+				have++
 			}
 		}
 		return nil
