@@ -76,3 +76,9 @@ Region C was cut off for 41 s, with the old leader in it, and no gap between sav
 - **A first audit that is interrupted replays from entry 0.** In run 2 it had reached 50 million.
 - **The leader is not chosen by its distance.** In run 2 the old epoch's was in region C, far from the members and most witnesses, and updates' p99 passed 2 s. Single updates passed it in every run.
 - **`recover` is silent while it waits for a region:** 43 s in run 3, between the trustees' signatures and the fence.
+
+## Again, for 0.20.0
+
+**The question.** Run 2's eleven cuts stopped writes for 99 s, and the target is 60. How long is that stop now, if each program returns as promptly as its service would? And do the mirrors' dense caches survive a loss of power?
+
+One machine cannot say, since the stop is made of round trips, of a real link's speed, and of what a disk forgets. The same 19 machines are the least that separate the parties. The scripts were written anew, and tried first on one machine, at 600,000 changes and with kills for the cuts.
