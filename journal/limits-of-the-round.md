@@ -25,10 +25,13 @@ An upkeep is the release that works, since its fence ends R's votes. The refusal
 
 Until its first answer, a witness that takes 6 s looks like one that hangs. Whatever the wait before a refusal, a slower witness passes it. So only the time after that answer could be mended.
 
-| Half of 8 witnesses take 6 s; 30 changes, one a second | Refused | Unknown at 8 s | Saved |
+The leader now goes by each cosigner's last answer. These are single runs of 30 changes, one a second.
+
+| Refused, unknown at 8 s, saved | 0.19.0 | By whole tries | A mirror's two steps are timed apart |
 |---|---|---|---|
-| 0.17.0, by the find | 19 to 28 | | |
-| The leader goes by each cosigner's last answer; one run | 6 | 6 | 18 |
+| Half of 8 witnesses take 6 s | 29, 1, 0 | 6, 7, 17 | 6, 7, 17 |
+| Two mirrors take 3 s | 23, 1, 6 | 6, 0, 24 | 3, 1, 26 |
+| Two mirrors take 6 s | 29, 1, 0 | 28, 1, 1 | 6, 7, 17 |
 
 [An earlier try](bugs/slow-witnesses-refuse-a-second-round.md) failed because the leader resigned at 5 s, and its successor had heard nothing. One that has had a quorum now stays for 8 s.
 

@@ -186,7 +186,10 @@ func (a *asker) watched(ctx context.Context, r *Round, l lane) error {
 		err = a.ask(ctx, r, l)
 	}
 	health.update(a.index, func(s *Signer) {
-		if s.took = time.Since(s.tries[l].began); err != nil || s.took > slowestTry {
+		switch {
+		case err == nil:
+			s.timeStep(l)
+		case !errors.Is(err, errAwaitsVotes):
 			s.took = 0
 		}
 		s.tries[l] = openTry{abandoned: err != nil && ctx.Err() != nil}

@@ -195,7 +195,7 @@ func (c *Collector) begin(s, escrow *checkpoint.Signed) *Round {
 	plan.Began = time.Now()
 	plan.CopyFirst = plan.Mirrors.Quorum > 0 && c.options.CopyFirst != nil && c.options.CopyFirst(s.Tree)
 	r := newRound(s, plan)
-	r.refresh, r.mayBeTimely = refresh, last.has(tally.Timely)
+	r.refresh, r.mayBeTimely, r.onFed = refresh, last.has(tally.Timely), c.health.noteFed
 	r.note(func(t *tally.Tally) { t.Escrow(c.escrow) })
 	if c.escrow != nil && c.escrow.Size < s.Size {
 		r.earlier = c.escrow

@@ -18,7 +18,7 @@ type Signer struct {
 	Error   string        `json:"error,omitempty"`
 
 	tries [lanes]openTry
-	// took is how long its last try lasted, or 0 if that failed or was more like an outage.
+	// took is how long its last step lasted, or 0 if that failed or was more like an outage.
 	took time.Duration
 	// failed is the round that its last finished try failed on.
 	failed *Round
@@ -145,6 +145,25 @@ func (c *Collector) Failing() bool {
 
 // slowestTry is the longest that counts as slowness. A longer try has spanned an outage.
 const slowestTry = 15 * time.Second
+
+func (s *Signer) timeStep(l lane) {
+	if s.took = time.Since(s.tries[l].began); s.took > slowestTry {
+		s.took = 0
+	}
+}
+
+// noteFed ends the first of the two steps in a mirror's try, and starts the clock of the second.
+// A push that resumes says so again at once, which tells nothing.
+func (h *health) noteFed(r *Round, mirror string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for i := range h.signers {
+		if s := &h.signers[i]; s.Name == mirror && s.tries[cosigning].round == r && time.Since(s.tries[cosigning].began) > s.took {
+			s.timeStep(cosigning)
+			s.tries[cosigning].began = time.Now()
+		}
+	}
+}
 
 // RoundTime returns how long a round takes by the cosigners' last answers. It is 0 if so many have failed,
 // or are overdue by their own measure, that the rest are no quorum. So it tells slow ones from absent ones.

@@ -25,6 +25,7 @@ type Round struct {
 	mirrored   chan struct{} // see [tally.Tally.Mirrored]
 	copied     chan struct{} // see [tally.Tally.AwaitsCopy]
 	superseded chan struct{}
+	onFed      func(r *Round, mirror string)
 	// before is the round that this one overlaps, or nil.
 	before atomic.Pointer[Round]
 	// earlier is the newest escrowed note that there was when the round began, or nil. See [Round.earlierEscrow].
@@ -43,7 +44,7 @@ type Round struct {
 }
 
 func newRound(s *checkpoint.Signed, plan tally.Plan) *Round {
-	r := &Round{Signed: s, plan: plan, tally: tally.New(s, plan), mirrored: make(chan struct{}), copied: make(chan struct{}), superseded: make(chan struct{})}
+	r := &Round{Signed: s, plan: plan, onFed: func(*Round, string) {}, tally: tally.New(s, plan), mirrored: make(chan struct{}), copied: make(chan struct{}), superseded: make(chan struct{})}
 	for m := range r.reached {
 		r.reached[m] = make(chan struct{})
 	}
@@ -70,7 +71,10 @@ func (r *Round) note(event func(*tally.Tally)) {
 }
 
 // Fed notes that a mirror lacks only the round's votes. See Options.CopyFirst.
-func (r *Round) Fed(mirror string) { r.note(func(t *tally.Tally) { t.Fed(mirror) }) }
+func (r *Round) Fed(mirror string) {
+	r.onFed(r, mirror)
+	r.note(func(t *tally.Tally) { t.Fed(mirror) })
+}
 
 // Followed is closed once the next round has begun.
 func (r *Round) Followed() <-chan struct{} { return r.superseded }

@@ -211,3 +211,21 @@ func TestTheRoundTimeGoesByAQuorumThatStillAnswers(t *testing.T) {
 		}
 	})
 }
+
+// A push lasts two trips, and the leader must not take the mirrors for absent during the second.
+func TestSlowMirrorsShowInTheRoundTimeOnceTheyHaveStoredTheRound(t *testing.T) {
+	const trip = 6 * time.Second
+	w := newEscrowWorld(t)
+	synctest.Test(t, func(t *testing.T) {
+		far := evenlyFar(t.Context(), w)
+		for _, m := range w.epoch.Config.Mirrors.Members {
+			far.trips[m.Name] = trip
+		}
+		c := collector(t, w.chain, far.options(1))
+		defer c.Close()
+		c.AwaitVotes(t.Context(), far.begin(t, c, 2))
+		if got := c.RoundTime(); got < 2*trip {
+			t.Errorf("a round is taken to last %v", got)
+		}
+	})
+}
