@@ -90,6 +90,7 @@ func (r *running) feignCopy() {
 // disk. That one and the third are left for the caller to start.
 func loseRound(g *registry, s server.Submission, d *delay) (leader int) {
 	g.hold(g.save(0, g.fresh()))
+	g.awaitWitnesses() // one that is still starting would refuse the only call that it gets
 	leader = g.leading()
 	g.stop((leader + 1) % 3)
 	old := g.at(leader)
