@@ -66,3 +66,6 @@ func (b *cancellableBody) Close() error {
 	b.stop()
 	return b.ReadCloser.Close()
 }
+
+// ThroughBreaks returns ctx. A page makes no long reading.
+func ThroughBreaks(ctx context.Context) context.Context { return ctx }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/crypto/merkle"
@@ -42,7 +43,7 @@ func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificat
 		sources.OwnCopy = filepath.Join(dir, workdir.CopyDir)
 	}
 	record := v.Record
-	sources.Patient = true
+	ctx, sources.Patient = direct.ThroughBreaks(ctx), true
 	copies := sources.Open(ctx, v.Chain)
 	tree := copies.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
 	if tree == nil {

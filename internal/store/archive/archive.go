@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/store/archive/document"
@@ -50,6 +51,8 @@ type Options struct {
 	Lacks func() bool
 	// WithoutDocuments is for a follower, which must hold none. Maintain then fetches and misses none.
 	WithoutDocuments bool
+	// ThroughBreaks is for a tool that has no later turn. See direct.ThroughBreaks.
+	ThroughBreaks bool
 	// Unread, if set, is told each time that a copy's documents could not be read to the end.
 	Unread func(error)
 	Logger *slog.Logger
@@ -101,6 +104,9 @@ func Open(dir string, opts Options) (*Archive, error) {
 		return nil, err
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
+	if opts.ThroughBreaks {
+		a.ctx = direct.ThroughBreaks(a.ctx)
+	}
 	a.others = newOtherCopies(a)
 	if err := a.open(); err != nil {
 		return nil, errors.Join(err, a.Close())

@@ -30,7 +30,7 @@ func Make(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pri
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, t.release()) }()
-	summary, err := write(ctx, from, t.unfinished(), chain, key)
+	summary, err := write(direct.ThroughBreaks(ctx), from, t.unfinished(), chain, key)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +132,7 @@ func fill(ctx context.Context, from, to string, key *sig.PrivateKey, held *archi
 	quiet := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	var unread atomic.Pointer[error]
 	a, err := archive.Open(to, archive.Options{
-		Peers: []string{from}, Key: key, Unlisted: true, Roster: held.Latest, Logger: quiet,
+		Peers: []string{from}, Key: key, Unlisted: true, Roster: held.Latest, Logger: quiet, ThroughBreaks: true,
 		Unread: func(err error) { unread.Store(&err) },
 	})
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +38,28 @@ func TestABackupReadsATileThatKeepsArriving(t *testing.T) {
 	defer server.Close()
 	_, err := Make(t.Context(), server.URL, t.TempDir(), chain, registrar)
 	must(t, err)
+}
+
+func TestABackupOutlastsABreakOfItsLink(t *testing.T) {
+	t.Parallel()
+	a, chain := live(t)
+	files := a.Handler(func(sig.PublicKey) bool { return true })
+	// Each request for the log's bulk fails the first time.
+	var hasBroken atomic.Bool
+	var asked sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Connection", "close") // or net/http itself would try again
+		isBulk := strings.Contains(r.URL.Path, "/segments/") || strings.HasSuffix(r.URL.Path, "/tile/entries/300")
+		if _, isAgain := asked.LoadOrStore(r.URL.String(), true); isBulk && !isAgain {
+			hasBroken.Store(true)
+			panic(http.ErrAbortHandler)
+		}
+		files.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	if _, err := Make(t.Context(), server.URL, t.TempDir(), chain, registrar); err != nil || !hasBroken.Load() {
+		t.Errorf("the link broke: %t, and it ended with: %v", hasBroken.Load(), err)
+	}
 }
 
 // trickle sends the reply of next a byte at a time, over about so long.
