@@ -28,6 +28,8 @@ type Stopovers struct {
 	Keep func(Stopover)
 	// Dir is where Keep saves them.
 	Dir string
+	// Every, unless 0, is about how long the replay works between two. A shorter replay makes none.
+	Every time.Duration
 
 	// everyChunk is for tests.
 	everyChunk bool
@@ -54,7 +56,7 @@ func (p *pipeline) planStopovers() {
 		return
 	}
 	p.pace.least = max(ChunkSize, forkSize((p.Size-p.counted)/mostStopovers))
-	if p.planStopover(0); p.pace.due > 0 {
+	if p.planStopover(0); p.pace.due > 0 && p.Stopovers.Every == 0 {
 		// Chunks pass on only at the end of their span. With short ones there is also room to scan on through a pause.
 		p.longestSpan = int(min(usualSpan, p.pace.least/ChunkSize))
 	}
@@ -78,20 +80,22 @@ func (p *pipeline) playPastStopovers(ctx context.Context, end uint64) error {
 			return err
 		}
 		second, arrived := p.second.paused(), time.Now()
-		if err := p.stopOver(ctx, second); err != nil {
+		worked := max(1, arrived.Sub(p.pace.left))
+		if err := p.stopOver(ctx, second, worked < p.Stopovers.Every/2); err != nil {
 			return err
 		}
 		if p.Stopovers.everyChunk {
 			stretch = 0
 		}
-		perStretch := float64(time.Since(arrived)) / float64(max(1, arrived.Sub(p.pace.left)))
-		p.planStopover(uint64(min(float64(p.Size), workPerStop*perStretch*float64(stretch))))
+		stretches := float64(max(p.Stopovers.Every, workPerStop*time.Since(arrived))) / float64(worked)
+		p.planStopover(uint64(min(float64(p.Size), stretches*float64(stretch))))
 	}
 	return nil
 }
 
-// stopOver keeps what a play has come to, with the replay without the ruling unless that is nil.
-func (p *pipeline) stopOver(ctx context.Context, second *pipeline) (err error) {
+// stopOver ends a play, and keeps what it has come to, with the replay without the ruling unless that is nil.
+// A pause that isEarly only shows the pace.
+func (p *pipeline) stopOver(ctx context.Context, second *pipeline, isEarly bool) (err error) {
 	var s Stopover
 	if s.Result, err = p.resultSoFar(ctx); err != nil {
 		return err
@@ -101,7 +105,7 @@ func (p *pipeline) stopOver(ctx context.Context, second *pipeline) (err error) {
 			return err
 		}
 	}
-	if p.counted > p.Stopovers.Until(s.Result.Gaps) {
+	if isEarly || p.counted > p.Stopovers.Until(s.Result.Gaps) {
 		return nil
 	}
 	// A large state is written only once, and the second as its differences.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/rules"
 )
@@ -59,6 +60,16 @@ func TestASecondReplayCountsTheSameAfterAStopover(t *testing.T) {
 				t.Errorf("%s: from entry %d it has no second replay, or counts otherwise", name, stop.Result.Size)
 			}
 		}
+	}
+}
+
+func TestAPauseThatIsTooEarlyForAStopoverLosesNoVerdict(t *testing.T) {
+	ruled, _ := ruledOver(t, wholeBlock, fmt.Sprintf("b create alpha 10.0.0.0/16 descr=x\npass %d\nb create alpha 10.0.0.0/17 descr=y", ChunkSize))
+	want := must(ruled.Replay(t.Context()))
+	ruled.Stopovers = AtEveryChunk(t, func(Stopover) { t.Error("a short replay made a stopover") })
+	ruled.Stopovers.Every = time.Hour
+	if got := must(ruled.Replay(t.Context())); got.Ledger.Root() != want.Ledger.Root() || got.State.Root() != want.State.Root() || want.Ledger.Len() < 2 {
+		t.Errorf("it has %d verdicts, and with no pause %d", got.Ledger.Len(), want.Ledger.Len())
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/owncopy"
@@ -83,6 +84,29 @@ func TestACheckWithNoRoomForTheLogGoesOnFromItsStopover(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAFirstAuditThatIsInterruptedGoesOnFromItsStopover(t *testing.T) {
+	testenv.Slow(t)
+	s := newBoardScene(t)
+	operator := func(l *laptop) *audit.Auditor {
+		a := l.trustee()
+		a.Purpose, a.Bases = audit.ForOperator, nil
+		return a
+	}
+	unbroken, l := s.laptop(t), s.laptop(t)
+	want := must(operator(unbroken).Run(t.Context()))
+
+	killed := operator(l)
+	killed.StopsEvery = time.Nanosecond
+	killed.Learn(t.Context())
+	must(killed.Examine(t.Context(), must(killed.SavedHead(t.Context())), nil)) // It saves no progress.
+	reached := l.lastStopover()
+	got := must(operator(l).Run(t.Context()))
+	isSame := l.isTrue(got.Findings) && reflect.DeepEqual(got.Findings.Quarantine, want.Findings.Quarantine)
+	if left := l.stopovers("*"); reached == 0 || got.Findings.Resumed != reached || !isSame || len(left) > 0 {
+		t.Errorf("after a stopover at entry %d it goes on from %d, finds what an unbroken audit does: %t, and leaves %v", reached, got.Findings.Resumed, isSame, left)
+	}
 }
 
 func (l *laptop) stopovers(suffix string) []string {

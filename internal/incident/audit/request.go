@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"time"
+
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/coldstart"
@@ -44,6 +46,8 @@ type Setup struct {
 	Memory uint64
 	// Allowance, unless nil, replaces that of a replay without the ruling.
 	Allowance *replay.Cost
+	// StopsEvery, unless 0, replaces the time between a first audit's stopovers.
+	StopsEvery time.Duration
 }
 
 // Search returns what settles the head of Chain as it is now.
