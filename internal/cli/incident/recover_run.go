@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/base/retry"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/incident/ceremony"
@@ -27,6 +28,7 @@ import (
 	"meridian.example/cadastre/internal/incident/memberkeys"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/trust"
 )
 
@@ -45,17 +47,15 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 	desk := f.desk(cmd.Context(), &options)
 	defer desk.Close()
 	signatures.Returned = ceremony.ReadInbox(desk.Inbox())
-	options.Signatures, options.Propose = signatures, desk.Propose
+	options.Signatures, options.Propose, options.AwaitsReplicas = signatures, desk.Propose, f.wait
 	var reached stop
-	var shown string    // the words of the last guide that was written
-	var isOutdated bool // what the trustees are asked to sign is of a ruling that has been edited since
+	var shown string // the words of the last guide that was written
 	draft := watchRuling(f.ruling, options.Ruling, options.Log)
 	options.Await = func(o *recovery.Outcome, waiting *ceremony.Waiting, meanwhile func()) *ceremony.Signatures {
 		if reached = f.stopAt(cmd, signatures, o, waiting); reached.guide == nil {
 			return nil
 		}
 		copies, err := desk.Collect(cmd.Context(), waiting)
-		isOutdated = isOutdated && err != nil
 		if status := desk.Status(); err == nil && status != nil {
 			reached.guide, err = f.waitingGuide(cmd, waiting, o.Addresses, reached.order, status)
 		}
@@ -86,18 +86,24 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 		}
 	}
 	outcome, err := recovery.Run(cmd.Context(), options)
-	for draft.next != nil || outcome.Superseded {
+	for pauses := retry.Doubling(time.Second, 10*time.Second); ; {
+		// Whoever has just started the command hears of a missing quorum at once, unless writes are stopped.
+		isUnattended := f.wait && (shown != "" || outcome.Writes != cosigners.Unfenced)
 		if draft.next != nil {
 			options.Log.Printf("%s has changed, so starting again under it", f.ruling)
-			options.Ruling, draft.next, isOutdated = draft.next, nil, true
-		} else {
+			options.Ruling, draft.next = draft.next, nil
+		} else if outcome.Superseded {
 			options.Log.Printf("a later epoch has opened, so starting again with a new fence")
+		} else if !isUnattended || !lacksOnlyQuorum(err, options.Log) || !pauses.Wait(cmd.Context()) {
+			break
+		} else if draft.hasChanged() {
+			continue
 		}
 		options.Signatures.Returned = ceremony.ReadInbox(desk.Inbox())
 		outcome, err = recovery.Run(cmd.Context(), options)
 	}
-	if isOutdated && err != nil || outcome.GaveUpDraft && outcome.Record == nil {
-		desk.WithdrawRecord()
+	if outcome.GaveUpDraft {
+		desk.WithdrawRecord(outcome.Record)
 	}
 	if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits {
 		if besides := strings.TrimSpace(strings.Replace(err.Error(), waiting.Error(), "", 1)); besides != "" {
@@ -109,6 +115,16 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 		return opened
 	}
 	return f.stopAt(cmd, signatures, outcome, err)
+}
+
+// lacksOnlyQuorum reports whether a run was refused for want of cosigners, and then says that another will follow.
+func lacksOnlyQuorum(err error, log *progress.Log) bool {
+	refusal, refused := errors.AsType[*findings.Refusal](err)
+	if !refused || refusal.Cause != findings.NoQuorum {
+		return false
+	}
+	log.Printf("WARNING: %s. %s This command tries again by itself, until it is interrupted.", strings.TrimSuffix(refusal.Reason, "."), refusal.WayOn)
+	return true
 }
 
 // guideEarly shows the final guide if the last checks keep the command running for more than a moment.

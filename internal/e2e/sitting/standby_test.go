@@ -218,6 +218,26 @@ func TestAWaitingRecoveryDraftsUnderTheRulingAsItIsAmended(t *testing.T) {
 	}
 }
 
+func TestAWaitingRecoveryOutlastsTheAbsenceOfAQuorumAndOfItsReplica(t *testing.T) {
+	testenv.Slow(t)
+	s := newTheft(t)
+	keys, free, replicaKey := s.TempDir(), site.Must(net.Listen("tcp", "127.0.0.1:0")), sig.GenerateKey()
+	s.Check(free.Close())
+	w := s.startRecovering("--new-keys", keys, "--deliver", fmt.Sprint(replicaKey.Public(), "@", free.Addr()))
+	s.Check(s.Kill(s.Mirrors...))
+	w.signFence()
+	w.await("tries again by itself")
+	s.Check(s.Start(t.Context(), s.Mirrors...))
+	w.awaitRecord()
+	w.relay([]string{"trustee", "check", "record", "--trust", "", "--key", ""})
+	w.await("writes resume once most replicas have the seed")
+	receiver := delivery.Receiver{
+		Seed: filepath.Join(s.TempDir(), "seed"), Key: replicaKey, LogKey: site.Must(sig.ReadKeyFile(filepath.Join(keys, "log.key"))), Logger: slog.New(slog.DiscardHandler),
+	}
+	site.Must(receiver.Await(t.Context(), site.Must(net.Listen("tcp", free.Addr().String()))))
+	w.await("delivered the seed")
+}
+
 func (s *theft) firstReplica() string {
 	return site.Must(sig.ReadKeyFile(s.Replicas[0].Key)).Public().String() + "@" + s.Replicas[0].Peer
 }

@@ -166,8 +166,9 @@ func (d *Desk) Status() *board.Status {
 }
 
 // WithdrawRecord takes back a record that is no longer meant, since one signature would fix it. One that has a signature stays.
-func (d *Desk) WithdrawRecord() {
-	if d.record == nil {
+// It leaves one that is meant, which may be nil.
+func (d *Desk) WithdrawRecord(meant *trust.Record) {
+	if d.record == nil || meant != nil && meant.Digest() == d.record.Digest() {
 		return
 	}
 	if d.problem() == nil { // it may be an earlier run that posted the record

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/base/retry"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/node/cosigners"
@@ -56,11 +58,24 @@ func (f *finishStep) run(ctx context.Context) error {
 	f.held.seed.sender.WaitForMost()
 	f.shareCertificate(ctx)
 	undismissed := f.dismiss(ctx)
-	f.outcome.Undelivered = f.held.seed.sender.Finish(ctx, f.dir.path(workdir.SeedDir), f.opened.record.StateRoot)
+	f.outcome.Undelivered = f.finishDelivery(ctx)
 	if undismissed != nil {
 		return undismissed
 	}
 	return cmp.Or(f.conclude(ctx), unnoted)
+}
+
+// finishDelivery returns the replicas that lack the seed. Once most serve, the others catch up from those.
+func (f *finishStep) finishDelivery(ctx context.Context) (missed []string) {
+	for began, pauses := time.Now(), retry.Doubling(time.Second, 5*time.Second); ; {
+		missed = f.held.seed.sender.Finish(ctx, f.dir.path(workdir.SeedDir), f.opened.record.StateRoot)
+		if len(missed) == 0 || 2*len(missed) < len(f.options.Deliver) || !f.options.AwaitsReplicas || time.Since(began) > ReplicasPatience {
+			return missed
+		}
+		if f.log.Printf("writes resume once most replicas have the seed: waiting for %s", strings.Join(missed, ", ")); !pauses.Wait(ctx) {
+			return missed
+		}
+	}
 }
 
 // conclude does what is left once writes can resume.

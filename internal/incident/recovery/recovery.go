@@ -75,6 +75,8 @@ type Options struct {
 	Patience time.Duration
 	// Deliver are the new replicas that wait for the seed.
 	Deliver []peer.Member
+	// AwaitsReplicas has the seed offered again for up to ReplicasPatience, while too few of those have it for writes to resume.
+	AwaitsReplicas bool
 	// Propose, if set, is given the proposal before the trustees are asked for each signature, and the fence then names it.
 	// It is not called while a quorum of their keys is at hand.
 	Propose func(*board.Proposal) error
@@ -94,6 +96,9 @@ func (o *Options) patience() time.Duration { return cmp.Or(o.Patience, DefaultPa
 
 // DefaultPatience is long enough for a mirror to leave a dead branch.
 const DefaultPatience = 30 * time.Second
+
+// ReplicasPatience lets a machine start again. It ends, since replicas that are not in Deliver may be serving.
+const ReplicasPatience = 10 * time.Minute
 
 // Outcome is how far a recovery has come.
 type Outcome struct {
