@@ -22,7 +22,8 @@ const maxRanges = 1 << 27
 func ParseList(b []byte) (List, error) {
 	l := List{}
 	var one bytes.Buffer
-	err := scan(bytes.NewReader(b), &one, func(uint64) error {
+	// A base has a list for each verdict, so a short one must cost little.
+	err := scan(bufio.NewReaderSize(bytes.NewReader(b), longestPiece), &one, func(uint64) error {
 		l = append(l, stored(one.Next(one.Len())))
 		return nil
 	})
@@ -36,7 +37,7 @@ func ParseList(b []byte) (List, error) {
 func ReadStore(in io.Reader, dir string) (*Store, error) {
 	s := NewStore(dir)
 	var one bytes.Buffer
-	err := scan(in, &one, func(index uint64) error {
+	err := scan(bufio.NewReaderSize(in, readAhead), &one, func(index uint64) error {
 		s.add(index, one.Next(one.Len()))
 		return s.Err()
 	})
@@ -55,7 +56,7 @@ func ReadRoot(in io.Reader) (entry.Hash, int, error) {
 	prefix := []byte{0}
 	sum := make([]byte, 0, sha256.Size) // as in merkle.Leaf
 	leaf.Write(prefix)
-	err := scan(in, leaf, func(uint64) error {
+	err := scan(bufio.NewReaderSize(in, readAhead), leaf, func(uint64) error {
 		edge.Append(merkle.Hash(leaf.Sum(sum)))
 		leaf.Reset()
 		leaf.Write(prefix)
@@ -66,8 +67,8 @@ func ReadRoot(in io.Reader) (entry.Hash, int, error) {
 
 // scan checks a list of verdicts. It copies each to out a piece at a time, and
 // then calls done with its index.
-func scan(in io.Reader, out io.Writer, done func(index uint64) error) error {
-	s := &scanner{in: bufio.NewReaderSize(in, 1<<16)}
+func scan(in *bufio.Reader, out io.Writer, done func(index uint64) error) error {
+	s := &scanner{in: in}
 	var count, next uint64
 	s.piece(io.Discard, func() { count = s.Uint() })
 	for ; count > 0 && s.err == nil; count-- {
@@ -101,6 +102,9 @@ func scan(in io.Reader, out io.Writer, done func(index uint64) error) error {
 	return nil
 }
 
+// longestPiece holds MaxLinks links. readAhead is the buffer for a stream.
+const longestPiece, readAhead = 1 << 10, 1 << 16
+
 // A scanner lets a codec.Reader work on a stream. Its first failure stands.
 type scanner struct {
 	codec.Reader
@@ -110,11 +114,10 @@ type scanner struct {
 
 // piece runs read on what comes next, and copies the bytes that it consumed to out.
 func (s *scanner) piece(out io.Writer, read func()) {
-	const longest = 1 << 10 // holds MaxLinks links
 	if s.err != nil {
 		return
 	}
-	b, err := s.in.Peek(longest)
+	b, err := s.in.Peek(longestPiece)
 	if err != nil && !errors.Is(err, io.EOF) {
 		s.err = err
 		return
