@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/internal/crypto/batch"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
@@ -39,23 +40,14 @@ func ReadAll(entries []Entry) iter.Seq[*filter.Entry] {
 		}
 		for some := range slices.Chunk(entries, mostBatch) {
 			read := make([]*filter.Entry, len(some))
-			var usual []*filter.Entry // with one signature
+			var signed []*filter.Entry
 			for i, e := range some {
-				if read[i] = e.Read(); verifier != nil && !e.carried && read[i].Change != nil && len(read[i].Change.Signatures) == 1 {
-					id, s := [32]byte(read[i].Change.ID()), &read[i].Change.Signatures[0]
-					verifier.Add(&s.Key, &id, &s.Value)
-					usual = append(usual, read[i])
+				if read[i] = e.Read(); verifier != nil && !e.carried && read[i].Change != nil {
+					signed = append(signed, read[i])
 				}
 			}
-			if len(usual) > 0 {
-				for _, bad := range verifier.Verify() {
-					usual[bad] = nil
-				}
-			}
-			for _, e := range usual {
-				if e != nil {
-					e.Signers = func() []sig.PublicKey { return []sig.PublicKey{e.Change.Signatures[0].Key} }
-				}
+			if len(signed) > 0 {
+				checkTogether(verifier, signed)
 			}
 			for _, e := range read {
 				if !yield(e) {
@@ -63,5 +55,28 @@ func ReadAll(entries []Entry) iter.Seq[*filter.Entry] {
 				}
 			}
 		}
+	}
+}
+
+// checkTogether settles the Signers of changes.
+func checkTogether(verifier *batch.Verifier, changes []*filter.Entry) {
+	for _, e := range changes {
+		id := [32]byte(e.Change.ID())
+		for i := range e.Change.Signatures {
+			verifier.Add(&e.Change.Signatures[i].Key, &id, &e.Change.Signatures[i].Value)
+		}
+	}
+	bad, n := verifier.Verify(), 0
+	for _, e := range changes {
+		var keys []sig.PublicKey
+		for _, s := range e.Change.Signatures {
+			if len(bad) > 0 && bad[0] == n {
+				bad = bad[1:]
+			} else {
+				keys = rules.AddSigner(keys, s.Key)
+			}
+			n++
+		}
+		e.Signers = func() []sig.PublicKey { return keys }
 	}
 }
