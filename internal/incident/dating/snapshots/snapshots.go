@@ -5,6 +5,7 @@ package snapshots
 import (
 	"context"
 	"iter"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	patience = 20 * time.Second
 	// fetchLimit ends the fetch from a witness that drips. What it has given is kept.
 	fetchLimit = 3 * time.Minute
+	// longAtOnce is how many witnesses are asked for all their rows at once. A thousand would share a narrow link
+	// until all ran out of time together. One that sends nothing in firstByteWithin loses its turn, and is still heard.
+	longAtOnce, firstByteWithin = 48, 2 * time.Second
 )
 
 // A Head is the history that is being dated.
@@ -53,6 +57,7 @@ type Set struct {
 	Options
 	group trust.Group
 	load  func()
+	turns chan struct{} // at long fetches
 
 	mu        sync.Mutex
 	witnesses []*snapshot
@@ -80,7 +85,7 @@ const (
 
 // New returns a set that has read and asked nothing yet.
 func New(o Options) *Set {
-	s := &Set{Options: o, group: o.Chain.Current().Config.Witnesses, changed: make(chan struct{})}
+	s := &Set{Options: o, group: o.Chain.Current().Config.Witnesses, changed: make(chan struct{}), turns: make(chan struct{}, longAtOnce)}
 	for _, w := range s.group.Members {
 		if !w.Stock { // those retain nothing
 			s.witnesses = append(s.witnesses, &snapshot{from: w})
@@ -246,13 +251,18 @@ func (s *Set) ask(ctx context.Context) {
 }
 
 func (s *Set) fetch(ctx context.Context, w *snapshot) {
-	limited, cancel := context.WithTimeout(ctx, fetchLimit)
-	defer cancel()
 	rows, first := s.read(w.from)
 	if endOf(rows) < s.From {
 		rows = nil // A file's rows have no gap, or all entries in it would be dated by the row that follows it.
 	}
 	had := len(rows)
+	if had == 0 && s.From == 0 || first > s.From || isDueAfresh(rows) {
+		var done func()
+		ctx, done = s.takeTurn(ctx)
+		defer done()
+	}
+	limited, cancel := context.WithTimeout(ctx, fetchLimit)
+	defer cancel()
 	if had == 0 || first > s.From {
 		rows, first, had = s.withEarlier(limited, w.from, rows), s.From, 0
 	}
@@ -287,6 +297,18 @@ func (s *Set) fetch(ctx context.Context, w *snapshot) {
 	}
 	close(s.changed)
 	s.changed = make(chan struct{})
+}
+
+// takeTurn waits for a turn at a long fetch, or until ctx ends. The calls must be made with the context that it returns.
+func (s *Set) takeTurn(ctx context.Context) (_ context.Context, done func()) {
+	select {
+	case s.turns <- struct{}{}:
+	case <-ctx.Done():
+		return ctx, func() {}
+	}
+	done = sync.OnceFunc(func() { <-s.turns })
+	silent := time.AfterFunc(firstByteWithin, done)
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { silent.Stop() }}), done
 }
 
 // isDueAfresh reports whether a file is to be fetched whole. A monitor adds a row a second for ever, and the witness has thinned those by now.
