@@ -40,7 +40,7 @@ found_large() {
 found_many() {
 	local count=${WITNESSES:-1000}
 	local killed=$((count * 15 / 100)) lying=$((count * 75 / 1000))
-	# With a thread for each core, the witnesses would pass the usual limit on threads. The other nodes start again with all.
+	# Before 0.20.0 the drill gave each witness a thread for each core, past the usual limit. The other nodes start again with all.
 	GOMAXPROCS=1 "$drill" up --dir "$cluster" --witnesses "$count" >/dev/null
 	nodes '(.replicas, .mirrors)[].pid' | xargs kill -KILL
 	sleep 1

@@ -63,6 +63,9 @@ func (c *Cluster) launch(ctx context.Context, n *Node, args []string) error {
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.SysProcAttr = attributes(c.options.Detach)
+	if n.Role == Witness && len(c.Witnesses) > crowd { // With a thread for each core, they would pass the usual limit on threads.
+		cmd.Env = append(cmd.Environ(), "GOMAXPROCS=1")
+	}
 	if c.options.Prepare != nil {
 		c.options.Prepare(n, cmd)
 	}

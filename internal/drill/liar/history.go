@@ -60,13 +60,11 @@ func (l *liar) cosign(s *checkpoint.Signed, at time.Time) checkpoint.Signature {
 	return line
 }
 
-// story returns the liar's version of up to limit checkpoints with sizes in [low, high].
-func (l *liar) story(low, high uint64, limit int) ([]*checkpoint.Signed, error) {
+// plot returns the size after which the liar's story leaves the truth, and the trees with which it goes on.
+func (l *liar) plot() (after uint64, trees []checkpoint.Tree) {
 	g := l.store.State()
 	e := g.Chain.Current()
-	after := l.After
-	trees := l.Trees
-	if after == 0 {
+	if after, trees = l.After, l.Trees; after == 0 {
 		after = max(e.Record.Head.Size, g.Last.Size*9/10)
 	}
 	switch l.Mode {
@@ -84,6 +82,13 @@ func (l *liar) story(low, high uint64, limit int) ([]*checkpoint.Signed, error) 
 	default:
 		after, trees = checkpoint.MaxSize, nil
 	}
+	return after, trees
+}
+
+// story returns the liar's version of up to limit checkpoints with sizes in [low, high].
+func (l *liar) story(low, high uint64, limit int) ([]*checkpoint.Signed, error) {
+	e := l.store.Chain().Current()
+	after, trees := l.plot()
 	notes, err := l.store.Retained(low, min(high, after), e.Number, limit)
 	for i, s := range notes {
 		notes[i] = s.With(l.cosign(s, s.Signatures[1].Time()))
@@ -107,13 +112,33 @@ func (l *liar) clock(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	notes, err := l.story(0, checkpoint.MaxSize, cosign.MaxRows)
+	rows, err := l.trueRows() // not the story's notes, which take two signatures each
 	chain := l.store.Chain()
-	var rows []clock.Row
-	for _, s := range notes {
-		rows = append(rows, clock.Row{Tree: s.Tree, Time: s.Signatures[len(s.Signatures)-1].Time().Unix(), Epoch: uint32(trust.NumberOf(s.Checkpoint).Epoch)})
+	after, trees := l.plot()
+	rows = slices.DeleteFunc(rows, func(r clock.Row) bool { return r.Tree.Size > after })
+	for _, t := range trees {
+		if t.Size > after {
+			rows = append(rows, clock.Row{Tree: t, Time: time.Now().Unix(), Epoch: uint32(chain.Current().Number)})
+		}
 	}
 	return q.Sign(chain.ID(), q.Select(cosign.ExtendRows(chain.UpTo(q.Epoch), nil, rows)), l.Key), err
+}
+
+func (l *liar) trueRows() (rows []clock.Row, _ error) {
+	g := l.store.State()
+	for q := (clock.Query{Epoch: g.Chain.Current().Number}); ; q.From = rows[len(rows)-1].Tree.Size {
+		signed, err := l.store.Clock(q)
+		if err != nil {
+			return nil, err
+		}
+		page, err := q.Open(g.Chain.ID(), signed, g.Key)
+		for i := range page {
+			page[i].Adjacent = false
+		}
+		if rows = cosign.ExtendRows(g.Chain, rows, page); err != nil || len(page) < clock.PageRows {
+			return rows, err
+		}
+	}
 }
 
 func (l *liar) invent(size uint64) checkpoint.Tree {

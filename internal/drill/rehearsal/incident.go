@@ -314,6 +314,7 @@ func (in *incident) divideCores() {
 func (in *incident) cast(ctx context.Context) (err error) {
 	var parties []*party
 	for _, r := range in.roles() {
+		r.nearWitnesses = len(in.cluster.Witnesses) > manyWitnesses && r.name != "operator" && r.name != "trustee-3"
 		p, err := in.newParty(r.name, r.Means, in.cores[r.name])
 		if err != nil {
 			return err

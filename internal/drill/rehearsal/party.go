@@ -52,7 +52,13 @@ type Means struct {
 	Link link.Shape
 	// Under, unless empty, is the directory in which the party gets its home, as on another disk.
 	Under string
+	// nearWitnesses leaves those off the link.
+	nearWitnesses bool
 }
+
+// manyWitnesses is the most that every party reaches over its link. Each costs a party about 7 of this process's descriptors. With more,
+// only the operator, the last trustee and the timed sitting do, and that sitting ends before the clock starts.
+const manyWitnesses = 400
 
 // PartyResult is what one party had and used.
 type PartyResult struct {
@@ -105,6 +111,10 @@ func (r *run) newParty(name string, means Means, cores []int) (*party, error) {
 	}
 	r.closers = append(r.closers, p.link)
 	for _, n := range r.cluster.Nodes() {
+		if n.Role == cluster.Witness && means.nearWitnesses {
+			p.cosigners[n.Name] = n.URL
+			continue
+		}
 		address, err := p.link.Relay(cmp.Or(r.fronts[n], n.Address()))
 		if err != nil {
 			return nil, err

@@ -41,7 +41,9 @@ func (b *board) holdSittings(ctx context.Context) error {
 				if timed == nil {
 					return err
 				}
-				close(held)
+				if len(in.cluster.Witnesses) <= manyWitnesses {
+					close(held)
+				}
 				return b.timeSitting(ctx, timed)
 			})
 		})
@@ -61,7 +63,7 @@ func (b *board) holdSittings(ctx context.Context) error {
 func (b *board) sit(ctx context.Context, past *run, kept basestore.Folder, daysAgo int) (timed *party, _ error) {
 	past.Log.Printf("the trustees sit, %d days ago", daysAgo)
 	all, _ := machine.Divide([]int{runtime.NumCPU()})
-	means := Means{Computer{runtime.NumCPU(), b.Sitter.Memory, "1GB"}, link.Shape{Mbit: 1000}, b.Sitter.Under}
+	means := Means{Computer: Computer{runtime.NumCPU(), b.Sitter.Memory, "1GB"}, Link: link.Shape{Mbit: 1000}, Under: b.Sitter.Under, nearWitnesses: true}
 	p, err := b.newSitter(past, fmt.Sprint("sitters-", daysAgo, "-days-ago"), means, all[0])
 	if err != nil {
 		return nil, err
