@@ -18,6 +18,10 @@ import (
 // learnTimeout is as long as any other question gets, and also bounds the transfer of large records.
 const learnTimeout = 20 * time.Second
 
+// A record grows with the witnesses, and each of them sends it. From over manyWitnesses the copies would
+// fill a narrow link for longer than learnTimeout. So the mirrors then get a start of up to mirrorsFirst.
+const manyWitnesses, mirrorsFirst = 100, 3 * time.Second
+
 // Learn extends a chain with the records that witnesses and mirrors hold. An
 // epoch that has a successor is fenced at an honest member of every quorum. That one may have
 // been replaced, and so lack the record, so a fence makes it wait for every cosigner. If none has
@@ -59,7 +63,7 @@ func (l learner) learn(ctx context.Context, chain *trust.Chain) (_ *trust.Chain,
 		known, e := chain, chain.Current()
 		var fenced atomic.Bool
 		var holders sync.Map // of the fence, by name
-		poll := Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (*trust.Chain, error) {
+		ask := func(ctx context.Context, c trust.Cosigner) (*trust.Chain, error) {
 			ctx, cancel := context.WithTimeout(ctx, learnTimeout)
 			defer cancel()
 			bundle, err := l.client.Statements(ctx, c, known)
@@ -76,7 +80,15 @@ func (l learner) learn(ctx context.Context, chain *trust.Chain) (_ *trust.Chain,
 				return known, leftOut
 			}
 			return longer, nil
-		})
+		}
+		if mirrors := e.Config.Mirrors; len(e.Config.Witnesses.Members) > manyWitnesses {
+			first := Ask(ctx, mirrors.Members, ask)
+			first.waitUntil(func() bool { return len(first.Replies) >= mirrors.Quorum || longest(known, first.Replies) != known }, time.Now().Add(mirrorsFirst))
+			if chain = longest(known, first.Replies); chain != known {
+				continue
+			}
+		}
+		poll := Ask(ctx, e.Config.Cosigners(), ask)
 		var grace time.Duration
 		if e.Number == l.ownFence {
 			grace = Grace
