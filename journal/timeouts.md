@@ -31,9 +31,9 @@ An audit's 15 s for a tile was the one most likely to be met, and [now grows](bu
 | `Remote.download` * | 30 s of silence, or 30 s behind 16 KiB/s for all that are asked at once | **Never** on a link of under 128 kbit/s. With no floor, one liar could hold a fenced registry for ever. |
 | `Remote.Post` | 30 s, and 1 s for each 16 KiB | **Never**. Socket buffers hide an upload's progress. It carries only certificates, and a mirror also fetches those from its peers. |
 | `scanTimeout` | 5 min for a stream of documents | The rest is asked for. |
-| `documentTurn`, `logstore.ask` * | 1 s, or 1 s a tile up to 15 | The next copy is asked too. |
-| A peer's tile * | 15 s, doubling to 20 min | A later try gets it. |
-| A tile from the replica that made an offer | 15 s | Other copies are asked, and then it again, while bytes arrive. |
+| `documentTurn`, `logstore.ask` * | 1 s under a fair rate | The next copy is asked too, and [stopped if it is no quicker](one-way.md). |
+| A peer's tile * | 15 s of silence or behind a fair rate, doubling to 20 min | A later try gets it. |
+| A tile from the replica that made an offer | 15 s of silence | Other copies are asked beside it. |
 | `tiles.WhileArriving` | 15 s of silence | **Never**. No byte has come for any of 16 requests, and the caller tries again or fails. |
 | A tile for an audit, its `--scan`, a recovery or an export | 15 s, doubling to 4 min for a reply that has begun | Every source is asked within one limit before the next. **Never** past 4 min: the source is reported unread. |
 | A tile for a backup's opening | 15 s of silence | It goes on while bytes arrive. |
@@ -92,7 +92,7 @@ An audit's 15 s for a tile was the one most likely to be met, and [now grows](bu
 | Metrics, and the grace at shutdown | 10 s, and 1 s at most | Only that reply is lost. |
 | `Options.Timeout` | 15 s for a call | The caller's own deadline. `--timeout` changes it. |
 | `readAttempt`, `haste`, `lateAfter`, a pipelined lookup | 2 s or less | The next replica is asked too. The read stays open. |
-| `writeAttempt` | 3 s, longer after each timeout | A later try gets it. |
+| `writeAttempt` | 3 s, longer after each timeout, or half of the call for documents | The next replica is sent it too. The request stays open. |
 | `refusalPatience` | 2.5 s of refusals | The refusal is reported. |
 | A survey, a status report | 0.75 s and 2 s, longer where reads are slow | The answer lacks that node's word. |
 | `recoveredSince`, `outlived` | 2 s for a newer head | The refusal or the doubt stands, until a later call has the head. |
@@ -103,7 +103,7 @@ An audit's 15 s for a tile was the one most likely to be met, and [now grows](bu
 | Where | Limit | If the other side is always slower |
 |---|---|---|
 | The monitor's survey | 2 s, doubling to 30 s | A later turn hears it. **Never** past 30 s, which is more than an audit allows. |
-| The monitor's fetch | 2 s and 50 µs an entry, and 2 s more for each turn in which a quorum was slow | A later turn gets it. |
+| The monitor's fetch | 2 s of silence, and 2 s more for each turn in which a quorum was slow. At most 5 min. | The next turn goes on from the last tile that was proven. |
 | `withheldAfter`, `staleAfter` | 3 s, or 30 s while a quorum of sources grows or is slow | **Never**: the alarm says that entries are withheld. An intruder who withholds them looks just the same. |
 | `watchCosigned` | 5 s | The call stays open, and is made again beside itself. After 30 s it warns. |
 | The watch's `turnWait`, `slowAfter`, `askReplicasAfter` | 250 ms, 1 s, 5 s | Others are asked too, and a late answer counts in a later turn. |

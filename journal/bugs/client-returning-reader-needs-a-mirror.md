@@ -33,4 +33,7 @@ The case is narrow. A recovery ends only when a quorum of mirrors cosigns, so al
 
 A second model went over this argument after release 0.5.0, added the rows on a digest and on fetching first, and found no gap. It wrote no code.
 
-**Test.** `TestKnownIssueASeedAloneLinksNoOldCheckpoint`, and `TestASeedLinksAnOldCheckpointTrulyOnceACopyIsInReach`. It was a limit until 0.18.0, and is a known issue again, since it breaks P4.
+**The same for `history`.** Such a replica refuses that too, since the entries that it lacks may name the numbers. A seed that could answer every history would hold every entry.
+A page that left them out would be a wrong answer. The manual called this a limit until 0.20.0.
+
+**Test.** `TestKnownIssueASeedAloneLinksNoOldCheckpoint`, `TestKnownIssueANewReplicaThatReachesNoMirrorGivesNoHistory`, and `TestASeedLinksAnOldCheckpointTrulyOnceACopyIsInReach`. It was a limit until 0.18.0, and is a known issue again, since it breaks P4.

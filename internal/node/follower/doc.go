@@ -1,6 +1,6 @@
 // Package follower serves a registry's readers from a process that holds no key and has no vote. It is `cadastre follow`.
 //
-// One loop takes each newer fully cosigned checkpoint from the upstreams (upstreams.go), copies the entries
+// One loop takes each newer fully cosigned checkpoint from the upstreams (upstreams.go, feed.go), copies the entries
 // under it (log.go), replays them as the monitor does (replay.go), and shows readers the state if the
 // checkpoint seals it (checker.go). The replay leaves out what fails the rules, so from the follower's
 // starting point on, no upstream and no key of the registry's can put a forgery in an answer.

@@ -82,3 +82,20 @@ func TestAFarFollowerCatchesUp(t *testing.T) {
 		}
 	})
 }
+
+// It answers at once, with true entries, but never as many as another upstream has shown.
+func TestAFeedThatTrailsIsNotFollowed(t *testing.T) {
+	chain := outageChain(t)
+	synctest.Test(t, func(t *testing.T) {
+		entries := [][]byte{{1}}
+		old := api.Rounds{Checkpoint: noteOf(chain, checkpoint.Tree{Size: 1, Root: merkle.Leaf(entries[0])}), Entries: entries}.Marshal()
+		newest := noteOf(chain, checkpoint.Tree{Size: 2})
+		u := startUpstreams(t, chain, fetchtest.New(1<<20).Client(http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+			_, _ = w.Write(map[string][]byte{api.PathRounds: old, "/log/checkpoint": newest}[q.URL.Path])
+		})).Transport)
+		u.awaitNewer(t.Context(), cosigned{})
+		if o := u.next(t.Context(), cosigned{}, merkle.Edge{}); o == nil || o.number.Size != 2 {
+			t.Errorf("it goes on to %+v, though size 2 has been shown", o)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -13,8 +14,10 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/replica/consensus"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/state"
 )
 
 // A slowLink answers from a handler, and takes an hour over each reply.
@@ -173,4 +176,34 @@ func TestMissingVerdictsComeFromAMirror(t *testing.T) {
 	if !held() {
 		t.Error("it did not ask the mirror")
 	}
+}
+
+func TestACatchUpGivesWayToALeaderThatIsFound(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	peer := g.at(0)
+	web := *peer.web
+	web.Transport = slowLink{peer.archive.Handler(nil)}
+	synctest.Test(t, func(t *testing.T) {
+		a, err := archive.Open(t.TempDir(), archive.Options{})
+		check(t, err)
+		defer a.Close()
+		reign, endReign := context.WithTimeout(t.Context(), time.Minute)
+		defer endReign()
+		status, sought := consensus.Status{Reign: reign}, 0
+		behind := &progress{}
+		behind.line.Store(&line{{chain: g.chain, state: state.Empty()}})
+		c := &catchUpLoop{advancer: &advancer{progress: behind, archive: a, group: peer.group, web: &web, metrics: peer.metrics}, raftStatus: func() consensus.Status { return status }}
+		find := func() *offer {
+			sought++
+			return &offer{cosigned: *peer.known.Load(), from: 2}
+		}
+		if err := c.takeUnlessLed(t.Context(), find); !errors.Is(err, context.Canceled) {
+			t.Errorf("a catch-up that began with no leader went on beside one: %v", err)
+		}
+		status = consensus.Status{Leader: 2, Since: time.Now()}
+		if err := c.takeUnlessLed(t.Context(), find); err != nil || sought != 1 {
+			t.Errorf("a catch-up began beside a leader that was just found: %v", err)
+		}
+	})
 }

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -103,6 +105,20 @@ func TestAppendsThatWouldBeRefusedLeaveTheOutbox(t *testing.T) {
 		r.tell(&pb.Message{Type: pb.MsgAppResp.Enum(), Reject: new(true), Index: new(probe.GetIndex() + 1), RejectHint: probe.Index})
 		if most, _ := r.take(); most != 1 {
 			t.Errorf("%d copies of one entry wait for the link", most)
+		}
+	})
+}
+
+func TestOneSampleServesTheFramesOfABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 1e6
+		sampled, next := new(arrival), new(arrival)
+		last := narrowLinks{sampled, time.Now(), rate}
+		if !last.stillHolds(next, rate) || last.stillHolds(sampled, rate) || last.stillHolds(next, rate/3) {
+			t.Error("it must hold for the next frame, but neither for its own, nor once the leader's link is thinner")
+		}
+		if time.Sleep(time.Minute); last.stillHolds(next, rate) {
+			t.Error("it holds for ever")
 		}
 	})
 }
