@@ -14,7 +14,7 @@ Counting the bytes of each connection then showed four more copies of the backlo
 
 The finder's guess that each catch-up fetched the whole last chunk again was wrong.
 
-**Fix.** A repeated probe goes without entries. Heartbeats give way to a backlog, and appends that would be refused leave the outbox. The replica's own catch-up gives way to a leader that it has just found,
+**Fix.** A repeated probe goes without entries. Heartbeats give way to a backlog, and appends that would be refused leave the outbox. The replica's own catch-up gives way to a leader that it has just found or that is sending,
 a long gap is not sought as a lost round, and one sample serves for 15 s. [One way](../one-way.md) has the figures, and what still crosses twice.
 
 **Test.** `TestAFarReplicaIsSentTheSameEntriesOnceWhateverTheHeartbeats`, `TestHeartbeatsBehindABacklogDoNotHaveItSentAgain`, `TestAppendsThatWouldBeRefusedLeaveTheOutbox`, `TestACatchUpGivesWayToALeaderThatIsFound`,

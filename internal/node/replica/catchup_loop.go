@@ -125,14 +125,14 @@ func (c *catchUpLoop) takeWhileStale(ctx context.Context, find func() *offer) er
 	return nil
 }
 
-// takeUnlessLed gives way to a leader that has just been found. That sends all that the
-// replica lacks, whatever it fetches meanwhile, so the entries would cross the link twice.
+// takeUnlessLed gives way to a leader that has just been found, or whose entries are arriving. That sends
+// all that the replica lacks, whatever it fetches meanwhile, so the entries would cross the link twice.
 func (c *catchUpLoop) takeUnlessLed(ctx context.Context, find func() *offer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if status := c.raftStatus(); status.Leader == 0 {
 		defer context.AfterFunc(status.Reign, cancel)()
-	} else if time.Since(status.Since) < health.StaleAfter {
+	} else if min(time.Since(status.Since), time.Since(status.FedAt)) < health.StaleAfter {
 		return nil
 	}
 	return c.advancer.take(ctx, find())

@@ -201,9 +201,10 @@ func TestACatchUpGivesWayToALeaderThatIsFound(t *testing.T) {
 		if err := c.takeUnlessLed(t.Context(), find); !errors.Is(err, context.Canceled) {
 			t.Errorf("a catch-up that began with no leader went on beside one: %v", err)
 		}
-		status = consensus.Status{Leader: 2, Since: time.Now()}
-		if err := c.takeUnlessLed(t.Context(), find); err != nil || sought != 1 {
-			t.Errorf("a catch-up began beside a leader that was just found: %v", err)
+		for _, status = range []consensus.Status{{Leader: 2, Since: time.Now()}, {Leader: 2, FedAt: time.Now()}} {
+			if err := c.takeUnlessLed(t.Context(), find); err != nil || sought != 1 {
+				t.Errorf("a catch-up began beside a leader that was just found, or is sending: %v", err)
+			}
 		}
 	})
 }

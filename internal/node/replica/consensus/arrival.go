@@ -16,6 +16,9 @@ import (
 // arrivalContext marks a heartbeat that a follower gave itself.
 const arrivalContext = "a frame is arriving"
 
+// longFrame is more than a frame takes that has no entries.
+const longFrame = 64 << 10
+
 // An arrival is one frame on its way in.
 type arrival struct {
 	io.Reader
@@ -55,6 +58,9 @@ func (s *session) heedArrivals(status raft.BasicStatus) {
 		}
 		s.step(emptyHeartbeat(id, s.Group.Self(), status.GetTerm()))
 		s.compareLinks(a, id)
+		if a.bytes.Load() >= longFrame {
+			s.fedAt = time.Now()
+		}
 	}
 }
 

@@ -171,6 +171,8 @@ type Status struct {
 
 	// AppliedTerm is the term of the last entry that the machine has finished.
 	AppliedTerm uint64 `json:"-"`
+	// FedAt is when entries were last seen on their way from the leader, over a link that is not clearly slower than the others.
+	FedAt time.Time `json:"-"`
 	// EverLed means that the node has known a leader since it was made.
 	EverLed bool `json:"-"`
 

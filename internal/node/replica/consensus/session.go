@@ -77,6 +77,7 @@ type session struct {
 	voidTerm uint64              // an election whose votes may include a forgotten one
 	agreed   uint64              // the latest term whose leader was shown to have all that is committed here
 	followed followedLeader
+	fedAt    time.Time // see [Status.FedAt]
 	narrow   narrowLinks
 	unsynced int // writes handed to the disk and not yet done
 	applied  position
@@ -383,6 +384,7 @@ func (s *session) observe() {
 		Commit:      basic.GetCommit(),
 		Applied:     s.applied.Index,
 		AppliedTerm: s.applied.Term,
+		FedAt:       s.fedAt,
 	}
 	leads := basic.RaftState == raft.StateLeader
 	switch {
