@@ -1,14 +1,19 @@
 package recheck_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
@@ -58,5 +63,26 @@ func TestRecomputingCatchesRootsThatTrusteesSignedInError(t *testing.T) {
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("with the wrong %q: %v", want, err)
 		}
+		if want == "" {
+			_, err = recheck.Recompute(t.Context(), "", nil, &certificate.Verified{Chain: chain, Record: record}, provenlog.Sources{Locations: []string{servedWithABreak(t, dir.Copy("replica0"))}}, nil)
+			check(err)
+		}
 	}
+}
+
+// servedWithABreak returns the URL of a copy whose link is down for half a second, from the first request for entries.
+func servedWithABreak(t *testing.T, dir string) string {
+	a, err := archive.Open(dir, archive.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, brokenAt := a.Handler(nil), sync.OnceValue(time.Now)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/tile/entries/") && time.Since(brokenAt()) < time.Second/2 {
+			panic(http.ErrAbortHandler)
+		}
+		files.ServeHTTP(w, r)
+	}))
+	t.Cleanup(func() { server.Close(); _ = a.Close() })
+	return server.URL
 }
