@@ -109,6 +109,23 @@ func TestScanReadsATileThatAlwaysTakesLong(t *testing.T) {
 	}
 }
 
+func TestScanReadsASmallTileThatTricklesIfNoOtherSourceHasIt(t *testing.T) {
+	t.Parallel()
+	entries := logtest.Tiny(0, 0, 256)
+	a, err := archive.Open(t.TempDir(), archive.Options{})
+	must(t, err)
+	defer a.Close()
+	must(t, a.Log.Append(entries))
+	synctest.Test(t, func(t *testing.T) {
+		log, err := tiles.Dial(t.Context(), "http://127.0.0.1/log", &http.Client{Transport: slowNode{a.Handler(nil), 100 * time.Second}})
+		must(t, err)
+		pool := stitch.NewPool(t.Context(), NewSource(t.Context(), &archive.Copy{Name: "http://127.0.0.1", Log: log}))
+		if got := pool.Prove(256, merkle.RootOf(entries, 0, nil), stitch.Exhaustive).NewReader().Scan(0, 0); got != stitch.True {
+			t.Errorf("the outcome is %v", got)
+		}
+	})
+}
+
 func TestAScansBisectionGivesACopyThatTricklesOneMoreTry(t *testing.T) {
 	t.Parallel()
 	entries := logtest.Tiny(0, 0, 3000)

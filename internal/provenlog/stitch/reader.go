@@ -331,12 +331,17 @@ func (r *Reader) Scan(source int, n uint64) Outcome {
 }
 
 // scanPatiently reads with ever higher caps, for as long as it is a cap that cuts the source short.
-// One that trickles stays unread. Only entries that no other source gives are worth waiting for such a one.
+// One that trickles stays unread, unless no other claims those entries.
 func (r *Reader) scanPatiently(source int, s Span, want Hash) Outcome {
 	outcome := Unread
 	r.patiently(func(patient *Reader) {
 		_, _, outcome = patient.wholeFrom(source, s, want)
-		if src := patient.tree.pool.sources[source]; outcome == Unread && gaveUp(src) && !trickles(src) {
+		sources := patient.tree.pool.sources
+		otherClaims := func(other Source) bool {
+			return placeOf(other) != scattered && other.Size() >= s.End && mayHold(other, s, want)
+		}
+		if outcome == Unread && gaveUp(sources[source]) &&
+			(!trickles(sources[source]) || !slices.ContainsFunc(slices.Concat(sources[:source], sources[source+1:]), otherClaims)) {
 			outcome = patient.scanPatiently(source, s, want)
 		}
 	})
