@@ -60,7 +60,8 @@ async function start() {
     else waiting?.resolve(JSON.parse(data.reply));
   };
   const text = async (/** @type {string} */ name) => (await fetchOwn(name)).text();
-  const [program, trust, sums, release] = await Promise.all([compile(), text("registry.trust"), text("SHA256SUMS"), text("RELEASE")]);
+  const trustFirst = text("registry.trust").then((trust) => (worker.postMessage({ trust }), trust));
+  const [program, trust, sums, release] = await Promise.all([compile(), trustFirst, text("SHA256SUMS"), text("RELEASE")]);
   worker.postMessage({ program, trust, sums, release });
 }
 

@@ -8,7 +8,21 @@ const scope = /** @type {any} */ (globalThis);
 /** @param {string} why */
 const stop = (why) => scope.postMessage({ stopped: why });
 
+/**
+ * Connects to the replicas that a trust file names last, which spares the first lookup a round trip, or three with TLS. No reply is used.
+ * @param {string} trust
+ */
+function connectAhead(trust) {
+  const lines = trust.match(/(^replica \S+\n)+/gm)?.at(-1) ?? "";
+  for (const url of lines.match(/https?:\S+/g) ?? []) {
+    fetch(url.replace(/\/$/, "") + "/healthz", { redirect: "manual" })
+      .then((reply) => reply.text())
+      .catch(() => {});
+  }
+}
+
 scope.onmessage = async (/** @type {MessageEvent} */ { data: { program, ...site } }) => {
+  if (!program) return connectAhead(site.trust);
   try {
     Object.assign(scope.fs, await openFileSystem(() => stop("The browser has closed or cleared this page’s storage. Reload the page.")));
   } catch (error) {
