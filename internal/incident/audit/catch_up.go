@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/trust"
 )
 
 // CatchUp extends From, or the saved progress, to the newest saved checkpoint, and sets From to the result.
@@ -44,11 +43,7 @@ func (a *Auditor) SavedHead(ctx context.Context) (*settle.Standing, error) {
 	case a.From == nil && saved.Size(a.Dir) > s.Head.Saved && a.Purpose != ForSitting, a.From != nil && a.From.Findings.Head.Size > s.Head.Saved:
 		return s, nil // a plain audit has taken that round already
 	}
-	if s, err = search.Pin(ctx, s.Heard, &trust.Record{Head: s.Head.SavedNote.Tree}); err != nil {
-		return nil, err
-	}
-	s.Basis, s.IsLastSaved = findings.Live, true
-	return s, nil
+	return search.PinSaved(ctx, s.Heard, s.Head.SavedNote)
 }
 
 // LaterSaved returns the head of a later fully cosigned checkpoint than the sources show, or nil. Mirrors are sent a round's
@@ -58,11 +53,7 @@ func (a *Auditor) LaterSaved(ctx context.Context, s *settle.Standing, after uint
 	if note == nil {
 		return nil
 	}
-	later, err := a.Search().Pin(ctx, s.Heard, &trust.Record{Head: note.Tree})
-	if err != nil {
-		return nil
-	}
-	later.Basis, later.IsLastSaved = findings.Live, true
+	later, _ := a.Search().PinSaved(ctx, s.Heard, note) // The caller's own head will do.
 	return later
 }
 

@@ -121,6 +121,16 @@ func (q *Search) Pin(ctx context.Context, heard cosigners.Heard, record *trust.R
 	return q.pin(ctx, heard, record, passes)
 }
 
+// PinSaved is Pin for a fully cosigned checkpoint of a registry that still runs. The note is all its evidence. Without it, the
+// answers of longer trees would be weighed, and to rule out one that a witness has invented takes every source from end to end.
+func (q *Search) PinSaved(ctx context.Context, heard cosigners.Heard, note *checkpoint.Signed) (*Standing, error) {
+	s, err := q.Pin(ctx, heard, &trust.Record{Head: note.Tree, Cosigned: note})
+	if err == nil {
+		s.Basis, s.IsLastSaved = findings.Live, true
+	}
+	return s, err
+}
+
 // pin is Pin. It makes these passes, until one proves the head.
 func (q *Search) pin(ctx context.Context, heard cosigners.Heard, record *trust.Record, tries []pass) (*Standing, error) {
 	s := &Standing{Basis: findings.Fenced, Heard: heard, pinned: record, retained: q.retainedBy(ctx, heard)}
