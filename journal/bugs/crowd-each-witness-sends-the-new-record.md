@@ -8,4 +8,6 @@
 
 **Fix.** Past 100 witnesses it asks the mirrors first, for up to 3 s. A longer chain from one of them is checked as ever, and the witnesses are then asked only for what follows that. It costs such a roster one more round trip.
 
-**Test.** `TestANewRecordIsNotFetchedFromEachOfManyWitnesses`: 3 copies, from 123.
+A waiting trustee's look for the end of its epoch had the same fault, and now asks the mirrors and 48 witnesses, drawn anew each time.
+
+**Tests.** `TestANewRecordIsNotFetchedFromEachOfManyWitnesses`: 3 copies, from 123. `TestALookForTheEndAsksOnlySomeOfManyWitnesses`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,8 +16,11 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// Each look asks every cosigner, so looks are rare until the end is near.
+// Each look asks many cosigners, so looks are rare until the end is near.
 const slowLook, quickLook = 15 * time.Second, 500 * time.Millisecond
+
+// mostLookedAt is how many witnesses one look asks. Each sends the whole record once there is one, and the next look draws others.
+const mostLookedAt = 48
 
 // An End finds out that an epoch has a successor. It needs no mailbox, and a record cannot be forged.
 type End struct {
@@ -62,12 +66,18 @@ func mayHaveEnded(ctx context.Context, client *cosign.Client, chain *trust.Chain
 	ctx, cancel := context.WithTimeout(ctx, slowLook)
 	defer cancel()
 	e := chain.Current()
-	poll := cosigners.Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (hasLater bool, _ error) {
+	witnesses := slices.Clone(e.Config.Witnesses.Members)
+	isEnough := func(replies map[string]bool) bool { return cosigners.Quorum(e, replies) }
+	if len(witnesses) > mostLookedAt {
+		rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
+		witnesses, isEnough = witnesses[:mostLookedAt], func(replies map[string]bool) bool { return len(replies) >= mostLookedAt/3 }
+	}
+	poll := cosigners.Ask(ctx, slices.Concat(witnesses, e.Config.Mirrors.Members), func(ctx context.Context, c trust.Cosigner) (hasLater bool, _ error) {
 		bundle, err := client.Statements(ctx, c, chain)
 		return len(bundle.Records) > 0, err
 	})
-	poll.Wait(func() bool { return cosigners.Quorum(e, poll.Replies) }, 0)
-	return !cosigners.Quorum(e, poll.Replies) || slices.Contains(slices.Collect(maps.Values(poll.Replies)), true)
+	poll.Wait(func() bool { return isEnough(poll.Replies) }, 0)
+	return !isEnough(poll.Replies) || slices.Contains(slices.Collect(maps.Values(poll.Replies)), true)
 }
 
 // AwaitOpening reports whether a quorum of witnesses comes to hold a checkpoint of the chain's newest epoch, before ctx ends.
@@ -96,7 +106,8 @@ func IsOpen(ctx context.Context, client *cosign.Client, chain *trust.Chain) bool
 		}
 		return struct{}{}, err
 	})
-	poll.Wait(func() bool { return cosigners.Quorum(e, poll.Replies) }, 0)
+	spare := len(e.Config.Witnesses.Members) - e.Config.Witnesses.Quorum // Once more have said no, a frozen one is not worth a wait.
+	poll.Wait(func() bool { return cosigners.Quorum(e, poll.Replies) || len(poll.Errors) > spare }, 0)
 	return cosigners.Quorum(e, poll.Replies)
 }
 
