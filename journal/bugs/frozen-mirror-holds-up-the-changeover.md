@@ -8,6 +8,6 @@
 
 **What is fixed.** A younger registry's recovery keeps its bases, and [a fourth sitting](board-five-sittings-hang-on-one-key.md) lifts a base above a bare quorum.
 
-**Not tried.** Having the leader remember each cosigner's release, which would be an intruder's word in a recovery.
+**Not tried.** Having the leader remember each cosigner's release, which would be an intruder's word in a recovery. Taking the silent mirror for upgraded, as the test demands, would guess at what only its operator knows.
 
 **Test.** `TestKnownIssueOneFrozenMirrorHoldsUpTheFirstRecordOfVersion3`, in `internal/node/cosigners`.
