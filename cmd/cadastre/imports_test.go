@@ -24,7 +24,7 @@ var layers = []struct{ name, packages string }{
 	{"jobs", "internal/registry/exporter internal/node/follower internal/incident/commander internal/incident/memberkeys internal/incident/preflight internal/incident/recovery internal/incident/upkeep internal/node/replica"},
 	{"what commands share", "internal/cli/flagset internal/cli/input internal/cli/output internal/cli/command internal/registry/precheck internal/registry/drafter internal/registry/sending"},
 	{"commands", "internal/cli internal/web cmd/cadastre"},
-	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/store/archive/logtest internal/base/direct/directtest internal/incident/incidenttest internal/incident/explain/explaintest internal/base/fetch/fetchtest internal/replay/worker/workertest internal/store/statetest internal/store/basestore/basetest internal/testenv internal/web/webtest internal/web/bridge/bridgetest internal/trusttest internal/node/server/servertest internal/node/witness/witnesstest"},
+	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/store/archive/logtest internal/store/archive/tiles/fartest internal/base/direct/directtest internal/incident/incidenttest internal/incident/explain/explaintest internal/base/fetch/fetchtest internal/replay/worker/workertest internal/store/statetest internal/store/basestore/basetest internal/testenv internal/web/webtest internal/web/bridge/bridgetest internal/trusttest internal/node/server/servertest internal/node/witness/witnesstest"},
 }
 
 // layerOf goes by the longest name that fits.
