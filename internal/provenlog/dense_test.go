@@ -18,21 +18,25 @@ import (
 	"meridian.example/cadastre/internal/testenv"
 )
 
-// denseMirrors have the dense form of their first chunk, and count the requests for it and for anything in the stored form.
+// denseMirrors have the dense form of one chunk, and count the requests for it and for anything in the stored form.
 type denseMirrors struct {
 	*mirrors
 	dense, stored atomic.Int64
 }
 
 func newDenseMirrors(t *testing.T, alter func(coded []byte)) *denseMirrors {
-	m := &denseMirrors{mirrors: newMirrors(t, stitch.ChunkSize+10)}
+	return withDenseForm(t, newMirrors(t, stitch.ChunkSize+10), 0, alter)
+}
+
+func withDenseForm(t *testing.T, plain *mirrors, n uint64, alter func(coded []byte)) *denseMirrors {
+	m, entries := &denseMirrors{mirrors: plain}, plain.entries[n*stitch.ChunkSize:][:stitch.ChunkSize]
 	sent := new(dense.Survey).Prelude()
 	prelude, err := dense.ReadPrelude(sent)
 	must(t, err)
-	coded, err := prelude.EncodeChunk(0, m.entries[:stitch.ChunkSize])
+	coded, err := prelude.EncodeChunk(n*stitch.ChunkSize, entries)
 	must(t, err)
 	alter(coded)
-	form := densewire.Form{Plain: merkle.RootOf(m.entries[:stitch.ChunkSize], 0, nil), Prelude: densewire.FileOf(sent), Coded: densewire.FileOf(coded)}
+	form := densewire.Form{Plain: merkle.RootOf(entries, 0, nil), Prelude: densewire.FileOf(sent), Coded: densewire.FileOf(coded)}
 	replies := map[string][]byte{densewire.ListOfChunk(0): densewire.MarshalList([]densewire.Form{form}), form.Prelude.Name(): sent, form.Coded.Name(): coded}
 	for i := range m.nodes {
 		m.nodes[i] = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -80,5 +84,28 @@ func TestAFalseDenseFormCostsOneDownloadAndNoMirrorItsGoodName(t *testing.T) {
 	l := m.open(t, Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")})
 	if m.pass(t, l); m.dense.Load() != 1 || m.stored.Load() == 0 || !l.Kept(0) || len(l.damaged) > 0 {
 		t.Errorf("the dense form was asked for %d times, and the stored %d, and %v are called damaged", m.dense.Load(), m.stored.Load(), l.damaged)
+	}
+}
+
+// A dense chunk is stored anew, so the own copy's dictionary may have the mirrors' words in another order.
+func TestStoredChunksJoinADenseOneInItsSegmentAndNoMirrorIsBlamed(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	plain := newMirrors(t, stitch.ChunkSize)
+	backwards := slices.Clone(plain.entries)
+	slices.Reverse(backwards)
+	must(t, plain.archive.Log.Append(backwards))
+	plain.entries = append(plain.entries, backwards...)
+	plain.grow(t, 2*stitch.ChunkSize+10)
+	whole := plain.pass(t, plain.open(t, Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}))
+
+	m, own := withDenseForm(t, plain, 1, func([]byte) {}), Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}
+	l := m.open(t, own)
+	l.StockUp(t.Context(), stitch.ChunkSize, func() bool { return true })
+	if sent := m.pass(t, l); m.dense.Load() != 1 || sent > whole*3/4 || len(l.damaged) > 0 {
+		t.Errorf("%d dense forms and %d other bytes came, where all takes %d, and %v are called damaged", m.dense.Load(), sent, whole, l.damaged)
+	}
+	if sent := m.pass(t, m.open(t, own)); sent > fixedCost {
+		t.Errorf("a later process pulled %d bytes", sent)
 	}
 }

@@ -60,15 +60,18 @@ type testMirror struct {
 	// storedBytes has those of the chunks whose stored form is small.
 	storedBytes map[uint64]int
 	// disk is what the cache and the free space have between them.
-	disk uint64
-	// reads counts the chunks that were read, and beforeRead may fail each.
+	disk atomic.Uint64
+	// reads counts the chunks that were read, and beforeRead is called for each.
 	reads      atomic.Int64
-	beforeRead func() error
+	beforeRead func()
+	// rotten has the second chunk read wrongly.
+	rotten atomic.Bool
 }
 
 // newMirror has two chunks, and a base near the start.
 func newMirror(t *testing.T) *testMirror {
-	m := &testMirror{t: t, chunks: slices.Clone(someChunks()[:2]), pieces: basestore.Folder(t.TempDir()), disk: 1 << 40}
+	m := &testMirror{t: t, chunks: slices.Clone(someChunks()[:2]), pieces: basestore.Folder(t.TempDir())}
+	m.disk.Store(1 << 40)
 	m.bases = append(m.bases, basetest.Make(t, m.pieces, 5, 0))
 	m.start(filepath.Join(t.TempDir(), "dense"))
 	return m
@@ -80,7 +83,7 @@ func (m *testMirror) start(dir string) {
 		ChunkBytes: func(n uint64, _ merkle.Hash) int { return cmp.Or(m.storedBytes[n], math.MaxInt) },
 		PieceBytes: func(bases.Piece) int { return math.MaxInt },
 		Bases:      func() []*bases.Base { return slices.Clone(m.bases) },
-		Free:       func() uint64 { return m.disk - min(m.disk, m.onDisk()) },
+		Free:       func() uint64 { return uint64(max(0, int64(m.disk.Load()-m.onDisk()))) },
 	})
 }
 
@@ -99,9 +102,10 @@ func (m *testMirror) Hash(_ int, n uint64) (merkle.Hash, error) { return m.chunk
 
 func (m *testMirror) Read(first uint64, _ int, _ *segment.Buffer) ([][]byte, error) {
 	if m.reads.Add(1); m.beforeRead != nil {
-		if err := m.beforeRead(); err != nil {
-			return nil, err
-		}
+		m.beforeRead()
+	}
+	if first > 0 && m.rotten.Load() {
+		return someChunks()[2].entries, nil
 	}
 	return m.chunks[first/segment.ChunkSize].entries, nil
 }
@@ -220,24 +224,23 @@ func TestTheCacheFollowsALogThatIsCutOrGivenUp(t *testing.T) {
 func TestTheCacheGivesItsRoomBackOldestFirst(t *testing.T) {
 	t.Parallel()
 	m := newMirror(t)
-	m.disk = leaveFree
+	m.disk.Store(leaveFree)
 	if m.settle() != 0 || len(m.dir.names()) > 0 {
 		t.Errorf("on a full disk it read the log, or made %v", m.dir.names())
 	}
-	m.disk = 1 << 40
+	m.disk.Store(1 << 40)
 	m.settle()
-	m.disk = leaveFree + m.Bytes() - 1
+	m.disk.Store(leaveFree + m.Bytes() - 1)
 	m.settle()
 	m.want("a byte short", true)
 	if m.settle() != 0 {
 		t.Error("it codes again what it has no room for")
 	}
-	m.disk = 1 << 40
-	m.beforeRead = func() error {
+	m.disk.Store(1 << 40)
+	m.beforeRead = func() {
 		if m.reads.Load() == 1 {
-			m.disk = leaveFree - 1
+			m.disk.Store(leaveFree - 1)
 		}
-		return nil
 	}
 	if m.settle() != 1 || len(m.dir.names()) > 0 {
 		t.Errorf("when the disk filled meanwhile it went on, or kept %v", m.dir.names())
@@ -249,7 +252,8 @@ func TestAGroupThatFailsHoldsUpNoOtherAndIsTriedLater(t *testing.T) {
 	m.settle() // which makes any shared coder outside the fake clock
 	m.want("at first", true, 0, 1)
 	synctest.Test(t, func(t *testing.T) {
-		m.t, m.chunks[1].entries = t, someChunks()[2].entries
+		m.t = t
+		m.rotten.Store(true)
 		m.start(t.TempDir())
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
@@ -259,8 +263,7 @@ func TestAGroupThatFailsHoldsUpNoOtherAndIsTriedLater(t *testing.T) {
 		if m.want("with a damaged chunk", true); m.reads.Load() != 2 || m.Pending() != 0 {
 			t.Errorf("it read %d chunks, and has %d groups pending", m.reads.Load(), m.Pending())
 		}
-		synctest.Wait()
-		m.chunks[1] = someChunks()[1]
+		m.rotten.Store(false)
 		time.Sleep(2 * planEvery)
 		m.want("once that is mended", true, 0, 1)
 	})
