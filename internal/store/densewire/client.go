@@ -33,6 +33,8 @@ type Client struct {
 
 	mu       sync.Mutex
 	preludes []readPrelude // the most recently used last
+	// listEnded is closed and replaced whenever a listing has.
+	listEnded chan struct{}
 }
 
 // A node is a server that may have dense forms. Its client's lock guards the fields that change.
@@ -49,7 +51,7 @@ type node struct {
 // NewClient returns a client with no nodes. In dir, which it makes if need be, it keeps what the next client must not fetch again.
 func NewClient(dir string) *Client {
 	return &Client{
-		dir: folder(dir), loading: semaphore.NewWeighted(1),
+		dir: folder(dir), loading: semaphore.NewWeighted(1), listEnded: make(chan struct{}),
 		decoding: semaphore.NewWeighted(int64(min(mostDecoding, runtime.GOMAXPROCS(0)))),
 	}
 }

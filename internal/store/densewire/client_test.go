@@ -206,7 +206,7 @@ func TestWithoutTwoSoundMirrorsTheCallerIsSoonSentToTheStoredForm(t *testing.T) 
 	}
 	for name, mirrors := range map[string][]http.HandlerFunc{
 		"all are old":           {http.NotFound, http.NotFound},
-		"all are silent":        {silent, silent},
+		"the other is silent":   {c.honest, silent},
 		"only one has a cache":  {c.honest, http.NotFound},
 		"the two differ":        {c.swapped().honest, c.honest},
 		"both list false forms": {c.swapped().honest, c.swapped().honest},
@@ -323,6 +323,56 @@ func FuzzParseList(f *testing.F) {
 			if err == nil && (!bytes.Equal(MarshalList(forms), list) || slices.ContainsFunc(forms, isTooLarge)) {
 				t.Errorf("%x was read as %v", list, forms)
 			}
+		}
+	})
+}
+
+func TestALiarThatFinishesAnothersDownloadCostsOnlyThatDownload(t *testing.T) {
+	c := newCache(t, 4, pieceBytes)
+	synctest.Test(t, func(t *testing.T) {
+		var brokeOff atomic.Bool
+		once := c.onlyLists(func(w http.ResponseWriter, r *http.Request) {
+			if file := c.files[path.Base(r.URL.Path)]; len(file) >= pieceBytes && !brokeOff.Swap(true) {
+				_, _ = w.Write(file[:100])
+			} else {
+				c.honest(w, r)
+			}
+		})
+		liar := c.withFiles(func(b []byte) []byte { b[len(b)-1] ^= 1; return b })
+		link := fetchtest.New(linkSpeed)
+		client := over(t, link, t.TempDir(), once, liar.honest)
+		came := fetchAll(t, client, c.pieces[:1]) + fetchAll(t, client, c.pieces[1:])
+		if came != 4 || !slices.Equal(barred(client), []int{1}) || link.Bytes.Load() > c.bytes+pieceBytes*3/2 {
+			t.Errorf("%d pieces of 4 came in %d bytes, and the mirrors %v are barred", came, link.Bytes.Load(), barred(client))
+		}
+	})
+}
+
+func TestListsAreAwaitedWhileTheLinkHoldsUpAllOfThem(t *testing.T) {
+	c := newCache(t, 4, pieceBytes)
+	synctest.Test(t, func(t *testing.T) {
+		behind := func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, ListsPath) {
+				time.Sleep(2 * listWait)
+			}
+			c.honest(w, r)
+		}
+		if came := fetchAll(t, over(t, fetchtest.New(linkSpeed), t.TempDir(), behind, behind), c.pieces); came != 4 {
+			t.Errorf("%d pieces of 4 came", came)
+		}
+	})
+}
+
+func TestMirrorsThatNeverListAreAwaitedOnce(t *testing.T) {
+	c := newCache(t, pieceCount, 100)
+	synctest.Test(t, func(t *testing.T) {
+		client := over(t, fetchtest.New(linkSpeed), t.TempDir(), silent, silent)
+		for _, want := range []time.Duration{listTime, 0} {
+			began := time.Now()
+			if came := fetchAll(t, client, c.pieces); came > 0 || time.Since(began) != want {
+				t.Errorf("%d pieces came after %v, and none should after %v", came, time.Since(began), want)
+			}
+			time.Sleep(listLife)
 		}
 	})
 }

@@ -82,10 +82,12 @@ func (c *Client) downloadInTurn(ctx context.Context, rank uint64, f File, holder
 // download returns a file's true bytes, and bars each node that sent others.
 func (c *Client) download(ctx context.Context, f File, holders []*node) ([]byte, error) {
 	var mixed []part
-	for {
-		holders = c.unbarred(holders)
-		b, parts, err := downloadOnce(ctx, f, holders)
+	for asked := holders; ; {
+		b, parts, err := downloadOnce(ctx, f, c.unbarred(asked))
 		switch {
+		case err != nil && len(asked) < len(holders) && ctx.Err() == nil:
+			holders = slices.DeleteFunc(slices.Clone(holders), func(n *node) bool { return n == asked[0] })
+			asked = holders
 		case err != nil:
 			return nil, err
 		case FileOf(b) == f:
@@ -97,8 +99,9 @@ func (c *Client) download(ctx context.Context, f File, holders []*node) ([]byte,
 			return b, nil
 		case len(parts) == 1:
 			c.bar(parts[0].node)
-		default: // Only the true bytes will show whose part was false. The node that finished is the likeliest to have them.
-			mixed, holders = parts, []*node{parts[len(parts)-1].node}
+			asked = holders
+		default: // Only the true bytes will show whose part was false. So one node is asked for all of it.
+			mixed, asked = parts, []*node{parts[0].node}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package densewire
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -10,8 +11,8 @@ import (
 )
 
 const (
-	// listWait is how long a node's list holds up a reader, and listTime how long it may take at all.
-	listWait, listTime = 2 * time.Second, 20 * time.Second
+	// listWait is how long a node's list holds up a reader once another's has come, and listTime how long it may take at all.
+	listWait, listTime = 2 * time.Second, 10 * time.Second
 	// listLife is how long a list stands that lacks what is wanted. Mirrors add to theirs.
 	listLife = time.Minute
 	// agreeing is how many nodes must list a form, if so many answer. So no one node can choose
@@ -19,37 +20,28 @@ const (
 	agreeing = 2
 )
 
-// A listing is one node's answer about one list. Its other fields may be read once done is closed.
+// A listing is one node's answer about one list. Its client's lock guards it.
 type listing struct {
-	asked time.Time
-	done  chan struct{}
-	forms map[[32]byte]Form
+	// ended is zero while it is on its way.
+	asked, ended time.Time
+	forms        map[[32]byte]Form
 	// failed says that no server answered.
 	failed bool
-}
-
-func (l *listing) isDone() bool {
-	select {
-	case <-l.done:
-		return true
-	default:
-		return false
-	}
 }
 
 // find returns the form of a chunk or piece, and the nodes that list it, or none.
 func (c *Client) find(ctx context.Context, list string, plain [32]byte) (Form, []*node) {
 	nodes := c.unbarred(c.nodes)
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	listings := make([]*listing, len(nodes))
 	for i, n := range nodes {
 		listings[i] = c.listing(ctx, n, list, plain)
 	}
+	c.await(ctx, nodes, listings)
 	var best Form
 	holders, present := map[Form][]*node{}, len(nodes)
 	for i, l := range listings {
-		if !c.await(ctx, nodes[i], l) {
-			continue
-		}
 		if l.failed {
 			present--
 		}
@@ -65,25 +57,24 @@ func (c *Client) find(ctx context.Context, list string, plain [32]byte) (Form, [
 	return best, holders[best]
 }
 
-// listing asks a node for a list, unless its last answer will do.
+// listing asks a node for a list, unless its last answer will do. It needs c.mu.
 func (c *Client) listing(ctx context.Context, n *node, list string, plain [32]byte) *listing {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if l := n.lists[list]; l != nil && (!l.isDone() || time.Since(l.asked) < listLife || l.forms[plain] != Form{}) {
+	if l := n.lists[list]; l != nil && (l.ended.IsZero() || time.Since(l.asked) < listLife || l.forms[plain] != Form{}) {
 		return l
 	}
-	l := &listing{asked: time.Now(), done: make(chan struct{}), forms: map[[32]byte]Form{}}
+	l := &listing{asked: time.Now(), forms: map[[32]byte]Form{}}
 	n.lists[list] = l
 	go func() {
-		defer close(l.done)
 		forms, err := ReadList(context.WithoutCancel(ctx), n.client, n.url, list) // Other readers share it.
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		for _, f := range forms {
 			l.forms[f.Plain] = f
 		}
-		l.failed = err != nil && !fetch.IsAbsent(err)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		n.isLate = time.Since(l.asked) > listWait
+		l.ended, l.failed = time.Now(), err != nil && !fetch.IsAbsent(err)
+		n.isLate = errors.Is(err, context.DeadlineExceeded) || n.isLate && l.ended.Sub(l.asked) > listWait
+		close(c.listEnded)
+		c.listEnded = make(chan struct{})
 	}()
 	return l
 }
@@ -104,29 +95,44 @@ func ReadList(ctx context.Context, client *http.Client, url, name string) ([]For
 	return ParseList(list)
 }
 
-// await reports whether a listing has come. A node that was late is not waited for again, until it has been prompt.
-func (c *Client) await(ctx context.Context, n *node, l *listing) bool {
-	c.mu.Lock()
-	isLate := n.isLate
-	c.mu.Unlock()
-	if !isLate {
+// await returns once each listing has ended, or is late beside another. While none has come, it is the link that
+// holds them up. A node that was late is not waited for again, until it has been prompt. It needs c.mu, and lets go of it meanwhile.
+func (c *Client) await(ctx context.Context, nodes []*node, listings []*listing) {
+	var late <-chan time.Time
+	for ctx.Err() == nil {
+		var awaited []*node
+		for i, l := range listings {
+			if l.ended.IsZero() && !nodes[i].isLate {
+				awaited = append(awaited, nodes[i])
+			} else if late == nil && !l.ended.IsZero() && !l.failed {
+				late = time.After(listWait)
+			}
+		}
+		if awaited == nil {
+			return
+		}
+		ended, isOver := c.listEnded, false
+		c.mu.Unlock()
 		select {
-		case <-l.done:
+		case <-ended:
 		case <-ctx.Done():
-		case <-time.After(time.Until(l.asked.Add(listWait))):
-			c.mu.Lock()
-			n.isLate = n.isLate || !l.isDone()
-			c.mu.Unlock()
+		case <-late:
+			isOver = true
+		}
+		c.mu.Lock()
+		if isOver {
+			for _, n := range awaited {
+				n.isLate = true
+			}
+			return
 		}
 	}
-	return l.isDone()
 }
 
 // setAside empties some nodes' answers about a list, for its life. None of them gave a file that it
 // names, as when they have coded a stride anew, and the next chunk must not wait for them as well.
 func (c *Client) setAside(list string, nodes []*node) {
-	empty := &listing{asked: time.Now(), done: make(chan struct{})}
-	close(empty.done)
+	empty := &listing{asked: time.Now(), ended: time.Now()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range nodes {
