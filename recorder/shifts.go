@@ -78,6 +78,20 @@ func init() {
 		c.heal()
 		l.retire(dropped)
 	}
+	// None of the witnesses that the mirror knows is left, so only the leader can tell it of the new epoch.
+	scripted["mirror-misses-a-roster"] = func(l *load, c *cluster) {
+		sleeper, replaced := c.mirrors[0], len(c.witnesses)
+		if l.control {
+			replaced = 1
+		}
+		c.kill(sleeper)
+		sleeper.asleep = true
+		l.retire(l.newRoster(replaced, 0, func(do func()) { do() }))
+		sleeper.asleep = false
+		c.kill(c.mirrors[1])
+		c.start(sleeper)
+		l.resumesWithin(repairTime, "C15 C16", "a mirror's return after a new roster")
+	}
 	// As many nodes as may be away sleep through some epochs. Then as many others leave, and they are needed at once.
 	episodes["shift"] = func(l *load, c *cluster) {
 		r, m, w := c.leaderFirst(), shuffled(c.mirrors), shuffled(c.witnesses)
