@@ -41,13 +41,13 @@ A retracted void bars only a void by name, since a change may also fall with a t
 The ledger did not know why a void was taken back, and it guessed when. Three facts replace the guesses.
 
 - **What stayed.** A retracted void names the thefts of the ruling that replaced it. A file does not say who signed an entry, but a dispute does, so `Spared` can then tell a void that gave way to a theft from one that went to let the entry stand. A theft that is dated by a time, or a note of 0.19.0, tells nothing, and the dispute is `OVERRULED` with the flag that decides.
-- **When a disowned entry was let go.** That is when it leaves `"disowned"`, in whatever order the edits come. While a file still lists it before the start, the file fits no log and decides nothing.
+- **When a disowned entry was let go.** That is when it leaves `"disowned"`, in whatever order the edits come, or loses an exception that it no longer needs. While a file still lists it before the start, the file fits no log and decides nothing.
 - **What `recover` refused.** Where a refused file contradicts an earlier one, it asked a question and decided nothing.
 
 Weighed and not built: to ask the replay whether the entry still fell (a side file's audit would answer for the real one), one flag for "some theft began earlier" (true in every incident), and the thefts in each retraction (voids times thefts; they are stored once).
 
 Not guarded: `"genuine"` and `"disowned"` may be deleted from a theft that otherwise stays, and a `--take-back` of only some of one ruling's lost decisions is not remembered.
-A stale copy that lacks a disowned entry counts as letting it go, which at worst makes its dispute `OVERRULED` after a later start.
+A stale copy that lacks a disowned entry counts as letting it go, which at worst makes its dispute `OVERRULED`, or has `recover` ask after a later start.
 
 ## Options that lost
 

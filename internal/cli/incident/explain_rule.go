@@ -92,13 +92,14 @@ func (f *explainFlags) openRuling(cmd *cobra.Command, c explain.Case) (*ruling.D
 		return nil, fmt.Errorf("%s: %w", f.ruling, err)
 	}
 	noted, _ := audit.ReadTriedRuling(f.dir, false) // Note reports damage
+	f.takenBack = noted.TakenBack
 	if draft.RulesOnChanges() {
 		if noted, err = f.given(cmd, c, draft).Note(f.dir, false); err != nil {
 			return nil, err
 		}
-		draft = noted.Draft
+		draft, f.takenBack = noted.Draft, noted.BarsToDisputes(c.Chain().Effects())
 	}
-	f.inFile, f.takenBack = draft.Clone(), noted.TakenBack
+	f.inFile = draft.Clone()
 	return &draft, nil
 }
 

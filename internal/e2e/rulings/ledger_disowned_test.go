@@ -71,3 +71,54 @@ func TestNoDisputeVoidsWhatWasTakenOutOfDisownedBeforeTheStartPassedIt(t *testin
 		t.Fatalf("the repeated dispute voids entry %s, which the trustees had spared, or does not ask:\n%s", honest, out)
 	}
 }
+
+func TestNoDisputeVoidsASparedSaleInAnyOrderOfEdits(t *testing.T) {
+	for _, order := range []string{
+		"move let-go dispute take-back",
+		"let-go move start dispute take-back",
+		"let-go dispute start",
+		"except move let-go take-back dispute",
+		"except start let-go dispute",
+	} {
+		t.Run(order, func(t *testing.T) {
+			s := newInquest(t)
+			honest, theft := s.sell(s.sellersKey), s.sell(s.sellersKey)
+			dispute := s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, honest), "--not-mine", honest)
+			s.rule(dispute)
+			var out string
+			for step := range strings.FieldsSeq(order) {
+				switch step {
+				case "move":
+					s.edit(func(file *ruling.Draft) { file.Stolen[0].From = new(indexOf(theft)) })
+				case "let-go":
+					s.edit(func(file *ruling.Draft) {
+						file.Stolen[0].Disowned, file.Stolen[0].Except, file.Stolen[0].Genuine = nil, nil, nil
+					})
+				case "start":
+					s.rule("--stolen", at(s.sellersKey, theft))
+				case "except":
+					s.rule("--except", at(s.sellersKey, honest))
+				case "take-back":
+					s.TakeBackFor(s.ruling)
+				case "dispute":
+					out, _ = s.Text("rule", "--dir", s.AuditDir, "--ruling", s.ruling, dispute)
+				}
+			}
+			if s.undoes(honest) || !s.undoes(theft) || !strings.Contains(out, "--void "+honest) {
+				t.Fatalf("the repeated dispute voids entry %s, which the trustees had spared, or does not ask:\n%s", honest, out)
+			}
+			s.wantNoLoss()
+		})
+	}
+}
+
+func TestARecoveryAsksBeforeAnOlderFileVoidsASparedSale(t *testing.T) {
+	s := newInquest(t)
+	honest, theft := s.sell(s.sellersKey), s.sell(s.sellersKey)
+	s.rule(s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, honest), "--not-mine", honest))
+	s.edit(func(file *ruling.Draft) { file.Stolen[0].Disowned = nil })
+	s.TakeBackFor(s.ruling)
+	s.edit(func(file *ruling.Draft) { file.Stolen[0].Disowned = []uint64{indexOf(honest)} })
+	s.rule("--stolen", at(s.sellersKey, theft))
+	s.wantRecovery(1, "no-void:"+honest, "--ruling", s.ruling)
+}

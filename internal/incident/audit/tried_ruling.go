@@ -138,6 +138,16 @@ func (t TriedRuling) LostBy(d ruling.Draft, epochs []rules.Epoch) (loss Loss) {
 	return loss
 }
 
+// BarsToDisputes returns what no dispute may bring into the last ruling. A start that was moved by hand
+// binds them before it is taken back, and so must what went with it, since the one name will cover both.
+func (t TriedRuling) BarsToDisputes(epochs []rules.Epoch) ruling.TakenBack {
+	bars := t.TakenBack
+	for _, old := range t.Earlier {
+		bars = bars.LettingGoByStarts(old.Draft.Beyond(epochs), t.Draft)
+	}
+	return bars
+}
+
 func setOf(names []string) map[string]bool {
 	set := map[string]bool{}
 	for _, name := range names {
@@ -215,7 +225,7 @@ func (g Given) after(last TriedRuling) TriedRuling {
 		if len(lost) > 0 {
 			m.TakenBack = m.TakenBack.With(old.Draft.Beyond(g.Certified), g.Draft)
 		}
-		m.TakenBack = m.TakenBack.WithoutDisowned(old.Draft.Beyond(g.Certified), g.Draft)
+		m.TakenBack = m.TakenBack.LettingGo(old.Draft.Beyond(g.Certified), g.Draft)
 	}
 	m.TakenBack.MarkPostponed(&g.Draft)
 	for _, decision := range []findings.Decision{findings.Keep, findings.Void} {

@@ -125,44 +125,55 @@ func (all TakenBack) With(old, d Draft) TakenBack {
 	if was, s := old.VoidIrregular, d.VoidIrregular; was != nil && (s == nil || s.First > was.First || s.End < was.End) {
 		added = append(added, Retraction{Item: stretchItem(was), Stretch: was, Left: s})
 	}
-	return all.adding(added, d)
+	added = added.without(added.ReversedBy(&d)).beside(d)
+	return slices.Concat(all.without(added), added)
 }
 
-// WithoutDisowned adds that a person has taken some changes out of "disowned", or their dispute could void them by name
-// once the start has passed them. One that d still lists is undecided, and d fits no log if that one would stand.
-func (all TakenBack) WithoutDisowned(old, d Draft) TakenBack {
-	var added TakenBack
-	for _, was := range old.Stolen {
-		left := was.Disowned
-		if theft := d.earliestTheftOf(was.Key); theft != nil {
-			left = without(left, setOf(slices.Concat(theft.Disowned, theft.Except)))
-		}
-		for _, index := range left {
-			added = append(added, Retraction{Item: DraftVoid{Index: &index}.item(), Void: &index})
-		}
-	}
-	return all.adding(added, d)
-}
-
-// adding adds those of some retractions that d heeds.
-func (all TakenBack) adding(added TakenBack, d Draft) TakenBack {
-	added = added.without(added.ReversedBy(&d))
-	beside := Retraction{Item: Item{Name: fmt.Sprintf("beside:%.16s", (&Draft{Stolen: d.Stolen}).Digest())}}
+// beside has each retracted void name the thefts of d, which stayed.
+func (all TakenBack) beside(d Draft) TakenBack {
+	stayed := Retraction{Item: Item{Name: fmt.Sprintf("beside:%.16s", (&Draft{Stolen: d.Stolen}).Digest())}}
 	for _, theft := range d.Stolen {
 		if theft.From != nil {
-			beside.Starts = append(beside.Starts, rules.Theft{Key: theft.Key, From: *theft.From, Except: theft.Except})
+			stayed.Starts = append(stayed.Starts, rules.Theft{Key: theft.Key, From: *theft.From, Except: theft.Except})
 		}
 	}
 	isVoid := func(r Retraction) bool { return r.Void != nil }
-	if len(beside.Starts) > 0 && slices.ContainsFunc(added, isVoid) {
-		for i, r := range added {
-			if isVoid(r) {
-				added[i].Beside = beside.Name
-			}
-		}
-		added = append(added, beside)
+	if len(stayed.Starts) == 0 || !slices.ContainsFunc(all, isVoid) {
+		return all
 	}
+	for i, r := range all {
+		if isVoid(r) {
+			all[i].Beside = stayed.Name
+		}
+	}
+	return append(all, stayed)
+}
+
+// LettingGo adds the changes that old's thefts name, and that d has let go with no decision in their place. Otherwise a
+// dispute could void them by name once the start has passed them. One that d still has as disowned is undecided, and
+// d fits no log if that one would stand. An exception that goes while its theft takes the entry is With's.
+func (all TakenBack) LettingGo(old, d Draft) TakenBack {
+	var added TakenBack
+	for _, was := range old.Stolen {
+		spared, named := slices.Concat(was.Genuine, was.Except), []uint64(nil)
+		if theft := d.earliestTheftOf(was.Key); theft != nil {
+			spared, named = without(spared, setOf(theft.takenOf(spared))), slices.Concat(theft.Disowned, theft.Except, theft.Genuine)
+		}
+		for _, index := range without(slices.Concat(was.Disowned, spared), setOf(named)) {
+			added = append(added, Retraction{Item: DraftVoid{Index: &index}.item(), Void: &index})
+		}
+	}
+	added = added.without(added.ReversedBy(&d))
 	return slices.Concat(all.without(added), added)
+}
+
+// LettingGoByStarts is LettingGo for only the thefts that d has kept, with a later start.
+func (all TakenBack) LettingGoByStarts(old, d Draft) TakenBack {
+	old.Stolen = slices.DeleteFunc(slices.Clone(old.Stolen), func(was DraftTheft) bool {
+		theft := d.earliestTheftOf(was.Key)
+		return theft == nil || !theft.postpones(&was)
+	})
+	return all.LettingGo(old, d)
 }
 
 func (all TakenBack) without(some TakenBack) TakenBack {
