@@ -16,6 +16,7 @@ the copy's size. The entries between are absent, and count as different. That la
 **Fix.** A cut of the log adds `.left-*` to the names of the files of its chunk and later ones, and no reader takes those. An undamaged tail would lose the same entries.
 
 In a directory that an earlier release cut, such a file looks just like the last tail of a node that lost its tree file and its segments, which may be the only copy.
-So it is still read there, until its keeper moves it away. The node does not serve it.
+A mirror knows better once it [cosigns a new checkpoint](tails-cut-at-the-damage-leaves-a-dead-tail.md), and leaves the file then. In any other directory it is still read,
+until its keeper moves it away (`TestKnownIssueADeadTailThatAnEarlierReleaseLeftExtendsTheLog`). The node does not serve it.
 
 **Test.** `TestADeadTailOfALaterChunkDoesNotExtendTheLog`.

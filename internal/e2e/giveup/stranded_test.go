@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
@@ -71,4 +72,29 @@ func TestAScanNamesDamageThatAnOlderTailCouldHide(t *testing.T) {
 	if out, status := scan(); status != findings.FoundStatus || !strings.Contains(strings.ToLower(out), "damaged") {
 		t.Errorf("the scan exits %d:\n%s", status, out)
 	}
+}
+
+func TestACutJustAtDamageLeavesNoDeadTail(t *testing.T) {
+	l := newLife(t)
+	l.write(1)
+	backup := l.backUp()
+	cut := site.Must(archive.OpenCopy(l.Context(), backup.dir, nil)).Log.Size()
+	l.write(8)
+	l.StopReplicas()
+	l.Check(l.Stop(l.Mirrors...))
+	for _, m := range l.Mirrors {
+		for index := cut; index < l.last; index++ { // so that the next epoch's first entries contradict nothing
+			l.spoil(m, index)
+		}
+	}
+	l.restart(l.Mirrors...)
+	l.attempt()
+	cuts := l.Refused(findings.MissingEntries, nil, "--source", backup.dir).Cuts
+	l.Recover(0, "--source", backup.dir, "--cut-at", settle.CutName(cuts[len(cuts)-1].Tree))
+	l.serve()
+	l.Await("no mirror shows the changes that were given up", func() bool {
+		l.attempt()
+		_, status := l.Text("audit", "--trust", l.Trust, "--dir", l.AuditDir, "--source", l.Mirrors[0].Dir)
+		return status == 0 && len(site.Must(findings.Read(l.AuditDir)).Unwitnessed) == 0
+	})
 }

@@ -311,9 +311,16 @@ func (m *Mirror) cosignHeld(target *gate.Approval) (checkpoint.Signature, error)
 	if m.rewinding != nil && target.Signed.Size > m.rewinding.from { // Anyone can have the last checkpoint cosigned again.
 		m.rewinding = nil
 	}
+	isNew := target.Signed.Size > m.store.State().Last.Size
 	line, err := m.store.Commit(target, time.Now())
 	if gate.StatusOf(err) == http.StatusConflict {
 		return none, m.conflict()
+	}
+	// The log now has all that the mirror ever cosigned and no recovery gave up. What lies past it may be a dead branch.
+	if err == nil && isNew {
+		if err := m.archive.Log.LeaveStranded(); err != nil {
+			m.config.Logger.Warn("a tail that was set aside may hold a dead branch; move it away", "error", err)
+		}
 	}
 	return line, err
 }

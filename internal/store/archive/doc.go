@@ -65,6 +65,7 @@
 //     stays as `*.tail.damaged` (then `-2`, and so on) until its entries are sealed. Keep it: it may be their only
 //     copy. The node, and whoever reads its directory, takes from it what hashes into the log. So do
 //     its peers and audits, by its URL. A cut of the log adds `.left-*` to the name, and nothing reads it then.
+//     So does a mirror that cosigns a new checkpoint while the file goes on past its log.
 //   - A damaged tree file: It is rebuilt from the segments if the first tail confirms the result. Otherwise the
 //     log opens empty and catches up.
 //   - A record, segment, document or hints absent or damaged: Reads use another copy, and the file is mended from

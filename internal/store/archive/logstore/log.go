@@ -60,6 +60,8 @@ type Log struct {
 
 	stranded stranded
 	loads    atomic.Uint64
+	// leftAtLoad is loads, as it was when LeaveStranded last looked.
+	leftAtLoad atomic.Uint64
 
 	// The locks nest in this order.
 	catching sync.Mutex   // held to catch up, and to load an unloaded log

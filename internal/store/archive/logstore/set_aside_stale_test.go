@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -62,5 +63,36 @@ func TestALogShowsItsWholeDiskUntilItGetsThereOrLeaves(t *testing.T) {
 		if _, isAny := l.Stranded(); isAny || l.WholeDisk().Size() != l.Size() {
 			t.Errorf("%s: the disk is still said to reach %d", name, l.WholeDisk().Size())
 		}
+	}
+}
+
+// cutByAnEarlierRelease returns a directory whose log was cut to live, and which still has a tail of the branch that it left.
+func cutByAnEarlierRelease(t *testing.T) (dir string, live [][]byte) {
+	dead := logtest.Tiny(0, 0, chunk+60)
+	live = slices.Concat(dead[:8], logtest.Tiny(1, 8, 20))
+	dir = filled(t, live)
+	must(t, os.Rename(filepath.Join(filled(t, dead), tailName(1)), filepath.Join(dir, setAside{1, 1}.name())))
+	return dir, live
+}
+
+func TestAnOwnerLeavesOnlyWhatGoesOnPastItsLog(t *testing.T) {
+	t.Parallel()
+	dir, live := cutByAnEarlierRelease(t)
+	l := open(t, dir)
+	must(t, errors.Join(l.LeaveStranded(), l.Close()))
+	holds(t, openCopy(t, dir), live, logtest.Root(live))
+	restartDamaged(t, dir, 5)
+	l = open(t, dir)
+	must(t, errors.Join(l.Append(live[5:]), l.LeaveStranded()))
+	if all, _ := listSetAside(dir); len(all) != 1 {
+		t.Errorf("the spare of a log that has healed is not kept: %v", all)
+	}
+}
+
+func TestKnownIssueADeadTailThatAnEarlierReleaseLeftExtendsTheLog(t *testing.T) {
+	t.Parallel()
+	dir, live := cutByAnEarlierRelease(t)
+	if size := openCopy(t, dir).Size(); size > uint64(len(live)) {
+		t.Skipf("known issue: a log of %d entries is read as one of %d, from a branch that it has left", len(live), size)
 	}
 }

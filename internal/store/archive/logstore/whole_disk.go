@@ -30,6 +30,24 @@ func (v view) Stranded() (damage []Range, isAny bool) {
 	return slices.DeleteFunc(own.TailDamage(), func(r Range) bool { return r.End <= size || r.First >= end }), true
 }
 
+// LeaveStranded hides from readers what was set aside past the log's end, as a cut does. It is for an
+// owner who knows that no saved entry lies there. It reads the directory once for each load of the log.
+func (l *Log) LeaveStranded() error {
+	loads := l.loads.Load()
+	if l.leftAtLoad.Swap(loads) == loads {
+		return nil
+	}
+	if all, err := listSetAside(l.dir); len(all) == 0 {
+		return err
+	}
+	own, err := OpenCopy(l.dir)
+	if size := l.Size(); err == nil && own.Size() > size {
+		err = leaveSetAside(l.dir, size/segment.ChunkSize)
+		l.loads.Add(1) // so that the disk is read again
+	}
+	return err
+}
+
 // stranded remembers what a directory has past its log's end, since anyone may ask.
 type stranded struct {
 	mu sync.Mutex
