@@ -8,6 +8,6 @@
 
 **Caused by a fix?** Yes, by 309a7783, whose journal names the cost but had not timed it.
 
-**Fix.** Creations share the lock that a sync takes alone. Windows has no shared lock of a directory, so they still queue there. A creation still waits for a sync of any holder.
+**Fix.** Creations share the lock that a sync takes alone. Windows has no lock of a directory, so there they share its named event, and hold a second one that says so. A probe of the second event by the sync would have let 0.19.0's sync run beside them. A creation still waits for a sync of any holder.
 
-**Test.** `TestCreationsOfDifferentRecordsCheckAtOnce`.
+**Tests.** `TestCreationsOfDifferentRecordsCheckAtOnce`, and `TestOpenFilesShareALockThatKeepsOutOnlyOneWhoIsAlone`, which also runs under Wine.

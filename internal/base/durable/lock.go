@@ -14,7 +14,7 @@ var ErrLocked = errors.New("another process is using that directory; stop it fir
 // this process ends. It writes nothing. In a browser, each tab is a process.
 func Lock(dir string) (io.Closer, error) { return lockDir(dir, alone) }
 
-// LockShared is Lock for holders who keep out only those of Lock. Off Unix they keep each other out too.
+// LockShared is Lock for holders who keep out only those of Lock. In a browser they keep each other out too.
 func LockShared(dir string) (io.Closer, error) { return lockDir(dir, beside) }
 
 // A locking is a way to take a lock. Only waiting waits for it.

@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -89,4 +90,29 @@ func TestOpenFileIsLockedByOneAtATimeAndCanStillBeWritten(t *testing.T) {
 		t.Errorf("16 writers left %q", got)
 	}
 	must(t, Remove(path))
+}
+
+func TestOpenFilesShareALockThatKeepsOutOnlyOneWhoIsAlone(t *testing.T) {
+	dir := emptied(t)
+	wantLocked := func(take func(string) (io.Closer, error), while string) {
+		t.Helper()
+		if _, err := take(dir); !errors.Is(err, ErrLocked) {
+			t.Fatalf("while %s, the result is %v", while, err)
+		}
+	}
+	first, err := LockShared(dir)
+	must(t, err)
+	second, err := LockShared(dir)
+	must(t, err)
+	wantLocked(Lock, "two share it")
+	must(t, first.Close())
+	wantLocked(Lock, "the second still has it")
+	third, err := LockShared(dir)
+	must(t, err)
+	must(t, errors.Join(second.Close(), third.Close()))
+	only, err := Lock(dir)
+	must(t, err)
+	wantLocked(LockShared, "one has it alone")
+	wantLocked(LockShared, "one has it alone, and another has tried")
+	must(t, only.Close())
 }

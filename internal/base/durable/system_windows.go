@@ -22,7 +22,11 @@ func lockOpen(f *os.File, mode locking) (unlock func(), err error) {
 		return nil, err
 	}
 	if info.FileAttributes&windows.FILE_ATTRIBUTE_DIRECTORY != 0 {
-		return lockName(fmt.Sprintf(`Global\cadastre-%08x-%08x%08x`, info.VolumeSerialNumber, info.FileIndexHigh, info.FileIndexLow))
+		name := fmt.Sprintf(`Global\cadastre-%08x-%08x%08x`, info.VolumeSerialNumber, info.FileIndexHigh, info.FileIndexLow)
+		if mode == beside {
+			return shareName(name)
+		}
+		return lockName(name)
 	}
 	var how uint32 = windows.LOCKFILE_EXCLUSIVE_LOCK
 	if mode != waiting {
@@ -46,6 +50,28 @@ func lockName(name string) (unlock func(), err error) {
 		return nil, ErrLocked
 	}
 	return sync.OnceFunc(unlock), err
+}
+
+// shareName is lockName for those who may hold it together. Each also holds a second
+// event, which tells a later one that the first is not held by a process that is alone.
+func shareName(name string) (unlock func(), err error) {
+	event, err := windows.CreateEvent(nil, 0, 0, windows.StringToUTF16Ptr(name))
+	var sign windows.Handle
+	switch shared := windows.StringToUTF16Ptr(name + "-shared"); {
+	case err == nil:
+		sign, err = windows.CreateEvent(nil, 0, 0, shared)
+	case errors.Is(err, windows.ERROR_ALREADY_EXISTS):
+		sign, err = windows.OpenEvent(windows.SYNCHRONIZE, false, shared)
+	}
+	unlock = sync.OnceFunc(func() { _, _ = windows.CloseHandle(sign), windows.CloseHandle(event) }) // in this order, so that no sign outlasts the lock
+	if err == nil {
+		return unlock, nil
+	}
+	unlock()
+	if errors.Is(err, windows.ERROR_FILE_NOT_FOUND) || errors.Is(err, windows.ERROR_ALREADY_EXISTS) || errors.Is(err, windows.ERROR_ACCESS_DENIED) {
+		err = ErrLocked
+	}
+	return nil, err
 }
 
 // Free returns the bytes that can still be written in dir.
