@@ -14,3 +14,6 @@
 
 **Later.** An order counts too, on the same terms, if it was drafted in the epoch that saved it, under version 4 of the rules or later (`TestNoCopyIsJudgedByADemandThatAnOrderHasLowered`).
 After a lowering that may have failed, the client still asks for the higher number.
+
+**Open.** A model tester showed that this is so for any lowering that also writes another field: the resent route exits 4
+(`TestKnownIssueACopyIsJudgedByADemandThatWasLoweredBesideAnotherField`). The client cannot tell from the holder's steps alone that such a change passed.
