@@ -256,3 +256,11 @@ Commits are named by their hashes. Those between 0.17.0 and 0.18.0 were lost, an
 - [The checks of the promises for 0.19.0](promise-checks-0.19.md)
 - [What the fixes of 0.19.0 cost, and what their testers found](cost-of-0.19.md)
 - [Leads after 0.19.0](leads-0.19.md)
+
+## At the limits
+
+- [The dense coding](dense-coding.md)
+- [Three limits of the round](limits-of-the-round.md)
+- [Catching up over a narrow link: one way, and keep what came](one-way.md)
+- [Reads at a start, in an outage](reads-at-a-start.md)
+- [What the slowest trustee wastes, and what silent nodes cost](waste.md)

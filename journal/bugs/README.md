@@ -268,8 +268,12 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [cosigner-upkeep-saves-sale-without-evidence](cosigner-upkeep-saves-sale-without-evidence.md) | An upkeep let a change be saved whose evidence no mirror had |
 | [cosigner-witness-cosigns-as-a-mirror](cosigner-witness-cosigns-as-a-mirror.md) | A running witness cosigned as a mirror |
 | [costly-tail-discards-the-monitors-proof](costly-tail-discards-the-monitors-proof.md) | Costly changes made a recovery discard the progress that proved a forgery |
+| [crowd-clocks-of-many-witnesses-time-out-together](crowd-clocks-of-many-witnesses-time-out-together.md) | A trustee on a narrow link heard the clocks of none of 700 witnesses |
+| [crowd-each-witness-sends-the-new-record](crowd-each-witness-sends-the-new-record.md) | A program that lacked a record fetched it from every witness |
+| [crowd-frozen-witness-delays-the-recoverys-base](crowd-frozen-witness-delays-the-recoverys-base.md) | One frozen witness held up a recovery's base for 30 s |
+| [crowd-invented-tree-has-the-whole-log-read](crowd-invented-tree-has-the-whole-log-read.md) | One lying witness could make a trustee read the whole log from every mirror |
 | [current-disk-called-old-after-upkeep](current-disk-called-old-after-upkeep.md) | Replicas with current disks refused reads after an upkeep whose head was an open round |
-| [cut-none-behind-the-latest-record](cut-none-behind-the-latest-record.md) | No cut goes behind the latest record (open, narrowed) |
+| [cut-none-behind-the-latest-record](cut-none-behind-the-latest-record.md) | No cut goes behind the latest record (fixed for records of version 3) |
 | [cut-off-follower-gives-old-filters](cut-off-follower-gives-old-filters.md) | A follower that was cut off gave `bgpq4` ended routes |
 | [cut-off-id-names-another-holder](cut-off-id-names-another-holder.md) | A cut-off last line gave its row to another holder |
 | [cut-off-replica-holds-an-update](cut-off-replica-holds-an-update.md) | Updates took over 2 s at a site that was cut off from all but its clients |
@@ -466,6 +470,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
 | [first-watch-believes-a-history](first-watch-believes-a-history.md) | A first watch counted a key whose removal a replica hides |
+| [first-watch-hides-a-set-in-force](first-watch-hides-a-set-in-force.md) | A first watch did not show an AS set that a thief had already changed |
 | [first-watch-hides-a-stolen-keys-sale](first-watch-hides-a-stolen-keys-sale.md) | A first `watch` printed no earlier sale that a stolen key had signed |
 | [flood-behind-a-proxy-shares-the-leaders-turns](flood-behind-a-proxy-shares-the-leaders-turns.md) | Behind a proxy, a flood goes before the leader at a witness |
 | [flood-of-irregular-changes-hides-a-lead](flood-of-irregular-changes-hides-a-lead.md) | A flood of irregular changes hid the thief from the leads |
@@ -519,7 +524,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [history-rerun-of-a-set-command-wipes-a-member](history-rerun-of-a-set-command-wipes-a-member.md) | `as-set replace`, run again after status 3, made a second change and wiped a colleague's member |
 | [history-sale-outside-a-hold-ends-its-route](history-sale-outside-a-hold-ends-its-route.md) | A sale outside a held range ended its route |
 | [history-set-shown-as-broken-during-a-replace](history-set-shown-as-broken-during-a-replace.md) | `as-set show` called a sound set broken while it was being replaced |
-| [history-site-loss-passes-two-seconds](history-site-loss-passes-two-seconds.md) | Edits took over 2 s when the leader's site was lost (still open) |
+| [history-site-loss-passes-two-seconds](history-site-loss-passes-two-seconds.md) | Edits took over 2 s when the leader's site was lost |
 | [hold-is-dated-early](hold-is-dated-early.md) | A leader could confirm a hold that was already over |
 | [holder-locks-itself-out-of-its-routes](holder-locks-itself-out-of-its-routes.md) | A holder could lock itself out of its routes |
 | [holes-are-agreed-to-by-size](holes-are-agreed-to-by-size.md) | Agreeing to lose a copy that ends in a hole loses any other of its size |
@@ -548,7 +553,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [incident-killed-rule-blocks-its-directory](incident-killed-rule-blocks-its-directory.md) | After a killed `rule`, the same command failed until an audit |
 | [incident-late-documents-reach-no-delivered-replica](incident-late-documents-reach-no-delivered-replica.md) | Documents that were restored late reached no replica of `--deliver` |
 | [incident-later-start-forgets-earlier-decisions](incident-later-start-forgets-earlier-decisions.md) | `rule --stolen KEY@LATER` forgot exceptions, and what a dispute had disowned |
-| [incident-lone-node-is-believed](incident-lone-node-is-believed.md) | An audit believes one node if the rest are down or slow (open) |
+| [incident-lone-node-is-believed](incident-lone-node-is-believed.md) | An audit believed one node if the rest were down or slow |
 | [incident-member-key-is-tried-after-the-fence](incident-member-key-is-tried-after-the-fence.md) | A mistyped `--member-key` was refused only once writes had stopped |
 | [incident-monitor-alarms-at-a-mirror-outage](incident-monitor-alarms-at-a-mirror-outage.md) | The monitor exited seconds into an outage of the mirrors |
 | [incident-one-bit-moves-a-ruling](incident-one-bit-moves-a-ruling.md) | One flipped bit moved a theft to entry 0, and another cleared a false seal |
@@ -561,6 +566,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [incident-void-takes-an-honest-claim](incident-void-takes-an-honest-claim.md) | Every claim that a clerk approved fell with the clerk's appointment |
 | [intent-distant-mirrors-put-the-log-in-the-seed](intent-distant-mirrors-put-the-log-in-the-seed.md) | Mirrors that answered late were taken to hold nothing |
 | [intent-one-slow-mirror-holds-up-the-fence](intent-one-slow-mirror-holds-up-the-fence.md) | One slow mirror held up a prepared audit, and the fence |
+| [interrupted-first-audit-starts-again](interrupted-first-audit-starts-again.md) | A first audit that was interrupted replayed from entry 0 |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
 | [javascript-example-forgets-its-checkpoint](javascript-example-forgets-its-checkpoint.md) | The JavaScript example went back after a restart |
@@ -619,7 +625,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [later-erasure-past-a-million-documents](later-erasure-past-a-million-documents.md) | Past a million absent documents, an audit counted an erased one as missing |
 | [later-flood-unchecks-earlier-seals](later-flood-unchecks-earlier-seals.md) | A flood at the end of an epoch leaves unchecked the false seals before it |
 | [later-sale-lends-its-hasty-date](later-sale-lends-its-hasty-date.md) | A later sale's hasty date had an honest sale called lapsed |
-| [lead-connections-earn-a-witnesses-headroom](lead-connections-earn-a-witnesses-headroom.md) | One address's connections earn the headroom that was meant for witnesses (open) |
+| [lead-connections-earn-a-witnesses-headroom](lead-connections-earn-a-witnesses-headroom.md) | One address's connections earn the headroom that was meant for witnesses |
 | [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
 | [lead-enrolment-above-its-contacts](lead-enrolment-above-its-contacts.md) | The leader saved an enrolment whose threshold nobody could meet |
 | [lead-full-replica-takes-an-erased-document-back](lead-full-replica-takes-an-erased-document-back.md) | A replica with a full disk took an erased document back |
@@ -638,6 +644,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [lead-void-pass-applies-a-forgery](lead-void-pass-applies-a-forgery.md) | One run of `recover --irregular void` certified an unchecked theft |
 | [lead-watch-revives-removed-key](lead-watch-revives-removed-key.md) | An old order or grant, logged again, made a theft look like the holder's own change |
 | [leader-on-thin-link-keeps-the-lead](leader-on-thin-link-keeps-the-lead.md) | A leader whose links alone were thin kept the lead, and stopped all writes |
+| [leader-resigns-before-a-waiting-upkeep](leader-resigns-before-a-waiting-upkeep.md) | Leaders resigned one after another, and none took the upkeep |
 | [leader-saves-a-part-of-a-group](leader-saves-a-part-of-a-group.md) | A leader saved a part of a group |
 | [leader-with-slow-archive-keeps-the-lead](leader-with-slow-archive-keeps-the-lead.md) | A leader whose archive was slow, and whose Raft log was quick, kept the lead |
 | [leads-of-rulings-and-seals](leads-of-rulings-and-seals.md) | Five leads about rulings and seals |
@@ -681,7 +688,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [listed-old-file-beside-a-new-one-restores-a-route](listed-old-file-beside-a-new-one-restores-a-route.md) | A new file hid a stale one of its class |
 | [listed-older-file-undoes-a-return-to-the-pool](listed-older-file-undoes-a-return-to-the-pool.md) | An older delegated file gave a returned block back |
 | [listed-parcels-swell-a-replicas-memory](listed-parcels-swell-a-replicas-memory.md) | Small parcels from a replica's key took another replica past twice its memory limit |
-| [listed-passed-on-erasure-is-served-from-a-backup](listed-passed-on-erasure-is-served-from-a-backup.md) | After a cut, replicas served data whose erasure the trustees had passed on |
+| [listed-passed-on-erasure-is-served-from-a-backup](listed-passed-on-erasure-is-served-from-a-backup.md) | After a cut, replicas serve data whose erasure the trustees had passed on |
 | [listed-past-alarms-miss-a-second-false-state](listed-past-alarms-miss-a-second-false-state.md) | `--past-alarms` misses a second false state if its round has a change (open) |
 | [listed-reconcile-withdraws-the-first-sources-routes](listed-reconcile-withdraws-the-first-sources-routes.md) | One network of a second source made `reconcile` withdraw the first source's routes |
 | [listed-recovery-drops-an-edit-inside-a-keys-range](listed-recovery-drops-an-edit-inside-a-keys-range.md) | A recovery took a key's edit role, and its saved edits |
@@ -694,6 +701,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [listed-upkeep-after-the-backup-empties-the-registry](listed-upkeep-after-the-backup-empties-the-registry.md) | An upkeep after the last backup made a recovery give up that whole backup |
 | [listed-version-2-record-leaves-no-cut](listed-version-2-record-leaves-no-cut.md) | After an ordinary upkeep, no recovery could finish from an earlier backup |
 | [load-binds-a-key-that-was-ruled-stolen](load-binds-a-key-that-was-ruled-stolen.md) | `bench serve` could not run after a ruling on one of its keys |
+| [load-cuts-its-own-updates-off](load-cuts-its-own-updates-off.md) | The load cuts its own updates off, and calls them unknown |
 | [local-proxy-passes-plain-http](local-proxy-passes-plain-http.md) | A proxy on the node's machine could forward documents in plain HTTP |
 | [lone-mirror-costs-a-saved-chunk](lone-mirror-costs-a-saved-chunk.md) | One mirror made a recovery lose a chunk of saved entries |
 | [lone-mirror-keeps-replicas-unasked](lone-mirror-keeps-replicas-unasked.md) | One bad mirror kept a recovery from asking the replicas |
@@ -814,6 +822,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
 | [one-mirror-forces-an-unwitnessed-sale](one-mirror-forces-an-unwitnessed-sale.md) | One mirror and the log key force an unwitnessed round into the recovered state |
 | [one-peer-keeps-a-replica-behind](one-peer-keeps-a-replica-behind.md) | One false or slow peer kept a replica behind |
+| [one-proxied-address-takes-all-places-for-pasts](one-proxied-address-takes-all-places-for-pasts.md) | One caller behind a proxy took all of a node's places for pasts |
 | [one-requests-cancellation-fails-another](one-requests-cancellation-fails-another.md) | One request's cancellation failed another, so a live node looked down |
 | [one-sale-renames-the-export](one-sale-renames-the-export.md) | One member's IPv6 sale renamed the whole export |
 | [one-sale-swells-many-records-unlisted](one-sale-swells-many-records-unlisted.md) | One transfer swelled a path past 8 MiB, and no audit listed it |
@@ -1183,6 +1192,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [rerun-of-a-set-addition-fails-after-any-removal](rerun-of-a-set-addition-fails-after-any-removal.md) | A rerun of `as-set add` fails after another member is removed |
 | [rerun-takes-its-fence-for-anothers](rerun-takes-its-fence-for-anothers.md) | A recovery that had saved no answer took its own fence for another's |
 | [rerun-takes-slow-witnesses-for-down](rerun-takes-slow-witnesses-for-down.md) | A recovery that went on from saved answers took slow witnesses for down |
+| [resent-changes-each-read-a-tile](resent-changes-each-read-a-tile.md) | After a stall in an overload, each resent change costs a tile's read |
 | [restarted-follower-waits-after-a-kill-in-mid-round](restarted-follower-waits-after-a-kill-in-mid-round.md) | A follower with a sound directory is silent after a kill in mid-round, while the mirrors are down |
 | [restore-drops-older-verdicts](restore-drops-older-verdicts.md) | A restore left the verdicts of earlier recoveries in the backup |
 | [restore-signs-a-forged-field](restore-signs-a-forged-field.md) | A sync signed a thief's field, which then survived the recovery |
@@ -1272,6 +1282,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [rulings5-advised-void-is-refused](rulings5-advised-void-is-refused.md) | `recover` refuses the void that the audit advised |
 | [rulings5-dispute-brings-back-a-spared-sales-void](rulings5-dispute-brings-back-a-spared-sales-void.md) | A dispute brings back the void of a sale that the trustees spared |
 | [rulings5-dispute-voids-a-sale-that-a-time-passed](rulings5-dispute-voids-a-sale-that-a-time-passed.md) | A dispute voids a spared sale if the start was postponed to a time |
+| [rulings6-dispute-voids-a-spared-sale-in-three-orders](rulings6-dispute-voids-a-spared-sale-in-three-orders.md) | A repeated dispute still voids a spared sale, in three orders of edits |
 | [runbook-documents-at-an-old-replicas-url-are-not-handed-on](runbook-documents-at-an-old-replicas-url-are-not-handed-on.md) | Documents that only an old replica served reached no new node |
 | [runbook-interrupted-recovery-drops-late-documents](runbook-interrupted-recovery-drops-late-documents.md) | An interrupted recovery counted a late backup's documents, and handed none on |
 | [runbook-late-source-hides-entries-that-no-node-has](runbook-late-source-hides-entries-that-no-node-has.md) | A late backup hid that no node had some entries |
@@ -1328,6 +1339,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [shift-buyer-of-a-first-row-is-taken-for-its-seller](shift-buyer-of-a-first-row-is-taken-for-its-seller.md) | The buyer of a first row was taken for its seller |
 | [shift-freed-numeric-id-cannot-come-back](shift-freed-numeric-id-cannot-come-back.md) | A freed id that is a number cannot come back (open) |
 | [shifted-ids-count-as-sales](shifted-ids-count-as-sales.md) | Ids that shifted among holders counted as sales |
+| [short-break-ends-a-backup-or-a-verification](short-break-ends-a-backup-or-a-verification.md) | A short break of the link ended a backup, or `verify --log` |
 | [short-source-turns-a-hole-into-a-branch](short-source-turns-a-hole-into-a-branch.md) | A junk copy that ends in a damaged block turns that block's loss into the loss of the whole log after it |
 | [sign-forgets-a-failed-check](sign-forgets-a-failed-check.md) | `trustee sign` signed a record that the check had called wrong |
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
@@ -1493,6 +1505,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [sync-succeeds-without-a-listed-record](sync-succeeds-without-a-listed-record.md) | A sync exited 0 although a late deletion had taken a listed record |
 | [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
 | [tail-record-blocks-recovery](tail-record-blocks-recovery.md) | With a monitor's progress, one wide record ran a recovery out of memory |
+| [tails-cut-at-the-damage-leaves-a-dead-tail](tails-cut-at-the-damage-leaves-a-dead-tail.md) | After a cut just at a damaged stretch, audits list the given-up changes as unwitnessed |
 | [tally-nginx-example-keeps-a-frozen-follower](tally-nginx-example-keeps-a-frozen-follower.md) | Behind the manual's nginx, one frozen follower failed most reads |
 | [test-copies-a-log-while-it-is-sealed](test-copies-a-log-while-it-is-sealed.md) | A test copied an intruder's log while its chunk was being sealed |
 | [test-faults-miss-the-first-worker](test-faults-miss-the-first-worker.md) | The workers' tests failed when their fault missed |
@@ -1588,6 +1601,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [vrp-lacks-a-trust-anchor](vrp-lacks-a-trust-anchor.md) | `vrp.json` had no `ta` |
 | [waiting-check-left-out-the-last-round](waiting-check-left-out-the-last-round.md) | A waiting check showed a recovery's effect without the last round |
 | [waiting-check-never-ready-with-lost-entries](waiting-check-never-ready-with-lost-entries.md) | A waiting check never got ready for a ruling that gives entries up |
+| [waiting-recovery-exits-in-an-outage](waiting-recovery-exits-in-an-outage.md) | `recover --wait` exited if a quorum or a new replica was away |
 | [waiting-requests-deepen-an-outage](waiting-requests-deepen-an-outage.md) | Waiting requests deepened an outage, and ended as unknown |
 | [waiting-trustee-keeps-every-turn](waiting-trustee-keeps-every-turn.md) | A waiting trustee kept every turn in memory |
 | [wal-blanking-on-btrfs-loses-a-saved-change](wal-blanking-on-btrfs-loses-a-saved-change.md) | Blanking a Raft log in place lost a saved change |
