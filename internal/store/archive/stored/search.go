@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/base/uncached"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/store/archive/segment"
 )
@@ -162,13 +163,28 @@ func (s *search) read(source int) *copyOf {
 	return c
 }
 
-// index returns a source's index of the segment. That of a growing source may be from before it had the chunk.
+// index returns a source's index of the segment. That of a growing source may be from before it had the chunk, or before its file was replaced.
 func (s *search) index(source int) (*segment.Index, error) {
 	x, err := s.seg.indexes[source]()
-	if src := s.f.sources[source]; src.claims != nil && (err != nil || !x.Claims(s.chunk, s.want)) {
+	if src := s.f.sources[source]; src.claims != nil && (err != nil || !s.isCurrent(src, x)) {
 		return src.index(s.ctx, s.seg.n)
 	}
 	return x, err
+}
+
+// isCurrent reports whether an index has the chunk where a directory's file has it now.
+func (s *search) isCurrent(src *Source, x *segment.Index) bool {
+	was, had := x.Locate(s.chunk, s.want)
+	if !had {
+		return false
+	}
+	b, err := src.read(s.ctx, segment.Name(s.seg.n), segment.Extent{Length: segment.HeaderLen}, uncached.Buffer(align))
+	if err != nil {
+		return false
+	}
+	header, err := segment.ParseHeader(b)
+	at, _ := header.Locate(s.chunk, s.want)
+	return err == nil && at == was
 }
 
 // next returns a copy that it has not returned before, or nil if there are no more.
