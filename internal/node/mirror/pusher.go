@@ -336,7 +336,7 @@ func (p *Pusher) addCheckpoint(ctx context.Context, r Round, s *checkpoint.Signe
 		case status == http.StatusConflict:
 			p.pending = refused.At
 		case status == http.StatusNotFound && !opened && len(r.Records) > 1:
-			if _, err := p.post(ctx, "/epochs", bytes.Join(r.Records[1:], nil)); err != nil {
+			if _, err := p.post(ctx, epochsPath, bytes.Join(r.Records[1:], nil)); err != nil {
 				return fmt.Errorf("opening epoch %d: %w", len(r.Records), err)
 			}
 			opened = true

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/node/operators"
 	"meridian.example/cadastre/internal/node/server/logindex"
 	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/node/witness/witnesstest"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/certificates"
@@ -164,5 +165,25 @@ func TestMirrorTellsADroppedWitnessThatWasAwayOrHasForgotten(t *testing.T) {
 		}
 		dropped.Stop()
 		dropped.Dir = t.TempDir()
+	}
+}
+
+// No witness answers, as when the new epoch has dropped those that the mirror knows.
+func TestTheLeaderTellsAMirrorThatHasJustStartedOfANewEpoch(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	f.stop()
+	f.witnesses[0].Mute(true)
+	f.recoverAt(0)
+	f.start()
+	// From its first challenge on, the leader signs every call.
+	if _, err := f.pusher.post(t.Context(), addDocumentsPath, nil); gate.StatusOf(err) != http.StatusServiceUnavailable {
+		t.Fatalf("a call that needs the log key got %v", err)
+	}
+	if _, err := f.try([]byte("the opening")); err == nil {
+		t.Error("it cosigns before a witness has answered")
+	}
+	if epoch := f.mirror.store.Chain().Current().Number; epoch != 2 {
+		t.Errorf("it stays in epoch %d", epoch)
 	}
 }

@@ -33,6 +33,7 @@ const (
 	addEntriesPath    = "/add-entries"
 	addCosignedPath   = "/add-cosigned"
 	addDocumentsPath  = "/add-documents"
+	epochsPath        = "/epochs"
 	rewindPath        = "/rewind"
 
 	// untilParameter stops add-entries before an entry whose documents have yet to be sent.
@@ -61,9 +62,10 @@ func apart(path string, handler, others http.Handler) http.Handler {
 }
 
 // onceInformed refuses every signed call until the witnesses have said which keys were retired while this mirror was away.
+// It spares the two, open to anyone, by which the leader tells it of a new epoch, since the witnesses that it knows may be gone.
 func (m *Mirror) onceInformed(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if archive.IsSigned(r) && !m.isInformed() {
+		if archive.IsSigned(r) && !m.isInformed() && r.URL.Path != addCheckpointPath && r.URL.Path != epochsPath {
 			http.Error(w, errJustStarted.Error(), http.StatusServiceUnavailable)
 			return
 		}
