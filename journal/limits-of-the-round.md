@@ -61,5 +61,16 @@ Only the wait for a seal can shrink, and these are sums, not runs.
 
 So even four open rounds would not keep the slowest under 2 s for sure. They would put a second round without votes on the line, which the rules for lost rounds and the leaders of earlier releases do not expect. It was not built.
 
+The recorder lost the leader's site [in four ways](../docs/figures.md#the-loss-of-a-site), at both distances, with all eight side by side on 32 quiet cores. The builds ran three times, in turn.
+
+| The slowest saved edit of each of 36 losses | Median | Worst of each run | Over 2 s |
+|---|---|---|---|
+| Mirrors 100 ms away, 0.19.0 | 1.44 s | 1.78, 1.77, 1.73 | 0 |
+| Mirrors 100 ms away, 932548bc | 1.47 s | 1.76, 1.66, 1.68 | 0 |
+| Mirrors 250 ms away, 0.19.0 | 1.97 s | 3.12, 2.79, 2.24 | 17 |
+| Mirrors 250 ms away, 932548bc | 1.98 s | 2.78, 2.66, 2.84 | 16 |
+
+The losses past 2.5 s were all cuts that hold packets back, or freezes. They are two or three trips above the count, and were not traced. So the count does not explain all of the miss.
+
 An edit that is not saved can still wait 5 s for a frozen replica. The stand-in refuses it, as when a later edit has overtaken it, but only for its own request. The frozen replica may have had it saved, and only that one can say
 that it did not. To answer sooner would turn each such refusal, and some receipts, into an unknown outcome, which `TestStandInsRefusalWaitsForTheFirstRequest` forbids.
