@@ -74,7 +74,8 @@ prepare() {
 
 outcomes() {
 	jq -j '" \(.updates_per_s | round)/s, \(.updates_refused) refused, \(.updates_unknown) unknown, \(.updates_unsent // 0) unsent, \(.wrong_answers) wrong,"
-		+ " \(.update_p50_ms | round)/\(.update_p99_ms | round)/\(.update_max_ms | round) ms;"'
+		+ " \(.update_p50_ms | round)/\(.update_p99_ms | round)/\(.update_max_ms | round) ms;"
+		+ (.causes // {} | to_entries | map(" \(.value) of \(.key[:200] | tojson);") | add // "")'
 }
 
 peak() {
