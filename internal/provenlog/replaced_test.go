@@ -22,7 +22,9 @@ func TestAnOwnSegmentThatIsReplacedDuringAReadingIsNotFetchedAgain(t *testing.T)
 		l.StockUp(t.Context(), first, func() bool { return true })
 	}
 	stored := l.Stored()
-	prove := func(p *segment.Packed, want entry.Hash) bool { return l.Fingerprints.Prove(new(segment.Walker), p, want) }
+	prove := func(p *segment.Packed, want entry.Hash) bool {
+		return l.Fingerprints.Prove(new(segment.Walker), p, want)
+	}
 	found := stored.Offer(t.Context(), 0, prove)
 
 	file := filepath.Join(archive.LogDir(own.OwnCopy), segment.Name(0))
