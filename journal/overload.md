@@ -114,3 +114,8 @@ Each replica sends its clients' requests to the leader in *parcels* of up to 256
 
 A round takes as many changes as the last one's pace would save in 1.5 s: at most 20,000, and at least 2,048, or 256 on starved replicas. It takes about 16 MiB, of which 4 are kept for changes of up to 64 KiB. Parcels wait up to 1 s for the next round.
 A replica that is 500 ms behind in reading writes answers them with 429.
+
+## Whose fault the unknown updates were
+
+The question, written before the run: with ten cores for the cluster and the load on others, does any of 32,000 updates a second end unknown, and is 0.9 of the best rate saved?
+The shared machine, at a load average of 150, gave 1,000 to 12,000 a second for one command. So the machine that was borrowed for [the hour](an-hour-at-the-peak.md) is kept for ten more minutes.
