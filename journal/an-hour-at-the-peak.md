@@ -73,15 +73,64 @@ Sittings took 78, 84, 99, 100, 147 and 57 s, which looked like growth with the l
 | Lookups | 18 ms | 6.8 s | 10.0 s |
 | Updates | 174 ms | 1.9 s, or 1.4 s for those saved | 6.3 s |
 
-Latency counts from the planned time, so the 1% of lookups that waited may be the 7 s of the recovery's change of replicas. That was not traced. The disks grew as in the hour. Heaps rose by up to 79 bytes an entry, which is more than the hour's 29, probably since the state grows fastest while records get their first edit. The run is too short to show more of that. **A whole hour at 150,000 lookups was not run.**
-
-## Left
-
-- A node that started from a recovery's seed [kept files of its sources open](bugs/complete-archive-keeps-its-sources-open.md), which is now fixed.
-- The monitor still held 197 MB of its first audit's stored state after 30 minutes. That did not grow either.
-- Not run: 4 million records, real disks, an idle cluster, RDAP, WHOIS and feeds under load, and anything that happens daily.
+Latency counts from the planned time, so the 1% of lookups that waited may be the 7 s of the recovery's change of replicas. That was not traced. The disks grew as in the hour. Heaps rose by up to 79 bytes an entry, which is more than the hour's 29, probably since the state grows fastest while records get their first edit. The run is too short to show more of that.
 
 ## The whole hour, at full size
 
 The question, written before the run: does 0.19.0 hold 150,000 lookups and 2,000 updates a second for an hour on 4 million records, through faults, sittings and a recovery, and does only the log grow?
 The shared 32 cores cannot say, since the load alone needs 13 of them. One borrowed machine of 32 cores is the least that can.
+
+The servers were 0.19.0, and the command was `bench soak --records 4000000 --sit-every 20m`. The drill had cores 0 to 14, the servers 15 to 27, and the monitor, the trustees and the recovery 26 to 31.
+Two minutes on a real disk came first, and showed that its 24 GB would not do. So the hour's files were in memory. They took up to 24 GiB and the processes 29, and about 1 GiB was in swap when we looked.
+Three sittings, in place of six, kept the bases small enough.
+
+**It held.** There were 86 faults, 3 sittings, and a recovery that quarantined 143 changes. Every answer was checked, and none was wrong. The record of 333,657 operations broke no promise. The log ended at 7,975,913 entries.
+
+| | A second | In all | Failed | p50 | p99 | p99.9 |
+|---|---|---|---|---|---|---|
+| Lookups | 149,999.6 | 539,998,464 | 1,536 | 0.33 ms | 3.3 s | 9.4 s |
+| Updates | 1,990.8 | 7,166,965 | 32,856 refused, 179 unknown | 144 ms | 1.0 s | 5.1 s |
+
+The load now notes each second's failures and its slowest request. A fault's seconds run from two before it is struck to one after every node is well.
+
+| When | Seconds | Lookups failed | Updates unsaved | A second's slowest lookup: median, worst | The same for updates |
+|---|---|---|---|---|---|
+| Calm | 2,528 | 0 | 0 | 31 ms, and 3.6 s as the recovery's backlog ended | 248 ms, 800 ms |
+| Sittings | 342 | 0 | 0 | 35 ms, 117 ms | 255 ms, 536 ms |
+| Faults | 698 | 0 | 21,961 | 36 ms, and 5.9 s in the recovery's backlog | 261 ms, 4.6 s |
+| The robbery and the recovery | 32 | 1,536 | 11,074 | 6.2 s, 10 s | 2.3 s, 10 s |
+
+Of the faults' unsaved updates, 13,058 met one-way partitions, 6,546 a leader that was cut off, 1,522 slow links, and 835 the recovery's backlog. No kill, restart, pause, empty disk or bad witness cost one.
+
+The lookups' p99 is one event. The intruder stops every replica for about 10 s, and the recovery replaces them 20 s later. The load used 12.4 of its 15 cores, so it needed until 51 s after the robbery to catch up. Outside those seconds no lookup took over 725 ms.
+This load still [cut late updates off](bugs/load-cuts-its-own-updates-off.md), which may explain the 179.
+
+| What grew, from the second quarter to the last | MiB | Bytes an entry | Bound |
+|---|---|---|---|
+| Segments and hints, in each copy | 395 to 692 | 86 | None: it is the log |
+| The follower's chronicle | 84 to 250 | 48 | None, as before |
+| A replica's live heap | 1,422 to 1,525 | 37 | The state, which the load's edits enlarge, and a cache. No profile was taken this time. |
+| The monitor's, and the follower's | 1,451 to 1,525, and 1,347 to 1,370 | 27, 7 | The same |
+| A state file | 846 to 977 | 47 | Twice the state |
+| A mirror's bases | 238 to 491, and 968 at the end | | Those of 200 days |
+| The monitor's reference states | 783 to 2,438, and 3,286 at most | | Five states |
+
+Goroutines, descriptors, sockets, mappings and series were level. A replica was resident at 2.6 GiB at most, and the monitor at 4.2.
+
+Sittings took 93, 157 and 92 s for two trustees in turn, and `recover` 15 s. The slowest healing was 44 s, after a mirror and a replica lost their disks at 6.4 million entries.
+
+### Where the processors went
+
+| | Cores | Of which |
+|---|---|---|
+| A replica that follows | 1.5 | Proofs 19%, sockets 22%, the scheduler 27%, applying rounds 5% |
+| The leader | 2.0 | The same, and 0.2 cores for admission and 0.1 for the cosigners |
+| The load | 12.4 | Verifying proofs 28%, sending and reading lookups 28%, the scheduler 14%, judging 4%, looking at the client's memory 4% |
+
+Nothing there is both cheap and safe to take. The scheduler's share is threads that wake for one request. The look at the memory is what keeps a client from answering behind another process.
+
+## Left
+
+- A node that started from a recovery's seed [kept files of its sources open](bugs/complete-archive-keeps-its-sources-open.md), which is now fixed.
+- The monitor still held 197 MB of its first audit's stored state after 30 minutes. At full size it had 620 MiB of deleted files open for all its life. That does not grow either.
+- Not run: twice the lookups, real disks, an idle cluster, RDAP, WHOIS and feeds under load, and anything that happens daily.
