@@ -81,7 +81,7 @@ The question, written before the run: does 0.19.0 hold 150,000 lookups and 2,000
 The shared 32 cores cannot say, since the load alone needs 13 of them. One borrowed machine of 32 cores is the least that can.
 
 The servers were 0.19.0, and the command was `bench soak --records 4000000 --sit-every 20m`. The drill had cores 0 to 14, the servers 15 to 27, and the monitor, the trustees and the recovery 26 to 31.
-Two minutes on a real disk came first, and showed that its 24 GB would not do. So the hour's files were in memory. They took up to 24 GiB and the processes 29, and about 1 GiB was in swap when we looked.
+Two minutes on a real disk came first, and showed that its 24 GB would not do. So the hour's files were in memory. They took up to 26 GiB and the processes 33, and about 1 GiB was in swap when we looked.
 Three sittings, in place of six, kept the bases small enough.
 
 **It held.** There were 86 faults, 3 sittings, and a recovery that quarantined 143 changes. Every answer was checked, and none was wrong. The record of 333,657 operations broke no promise. The log ended at 7,975,913 entries.
@@ -115,7 +115,7 @@ This load still [cut late updates off](bugs/load-cuts-its-own-updates-off.md), w
 | A mirror's bases | 238 to 491, and 968 at the end | | Those of 200 days |
 | The monitor's reference states | 783 to 2,438, and 3,286 at most | | Five states |
 
-Goroutines, descriptors, sockets, mappings and series were level. A replica was resident at 2.6 GiB at most, and the monitor at 4.2.
+Goroutines, descriptors, sockets, mappings and series were level. A replica was resident at 2.5 GiB at most, and the monitor at 4.2.
 
 Sittings took 93, 157 and 92 s for two trustees in turn, and `recover` 15 s. The slowest healing was 44 s, after a mirror and a replica lost their disks at 6.4 million entries.
 

@@ -119,3 +119,28 @@ A replica that is 500 ms behind in reading writes answers them with 429.
 
 The question, written before the run: with ten cores for the cluster and the load on others, does any of 32,000 updates a second end unknown, and is 0.9 of the best rate saved?
 The shared machine, at a load average of 150, gave 1,000 to 12,000 a second for one command. So the machine that was borrowed for [the hour](an-hour-at-the-peak.md) is kept for ten more minutes.
+
+**They were the load's.** On the shared machine, with the load on other cores, 51,277 were unknown, and the run took 20 s. Every cause shown was the load's own deadline. It has 16,000 updates open at most, so it fell
+10 s behind, and then [cut its updates off](bugs/load-cuts-its-own-updates-off.md). Once each had its whole timeout, none was unknown there, in five runs of six, and 6 were in one that shared the cluster's cores.
+
+These runs had 100,000 records in memory, five replicas, 3 mirrors and 40 witnesses on ten cores, and the load on the other 22. They are updates saved a second, in three rounds, in which the host withheld more and more time.
+**In none was an update unknown or unsent.**
+
+| Build | Offered | Saved | p99 of all outcomes, s | Largest replica, MiB |
+|---|---|---|---|---|
+| This one | 16,000 | 15,239, 15,397, 15,141 | 0.6 to 0.7 | 520 to 679 |
+| | 20,000 | 16,778, 16,322, 14,711 | 0.6 to 1.0 | 559 to 569 |
+| | 32,000 | 16,367, 15,759, 13,883 | 0.8 to 1.0 | 549 to 560 |
+| | 32,000, from four processes | 15,269, 14,280, 13,720 | 0.9 to 1.0 | 589 to 695 |
+| With 0.19.0's [headroom for any stacks](bugs/lead-connections-earn-a-witnesses-headroom.md) | 32,000 | 18,705, 19,184, 17,717 | 0.7 to 0.9 | 1,039 to 1,122 |
+| With up to 128 MiB for any stacks, not kept | 32,000 | 16,925, 16,412, 12,831 | 0.7 to 1.0 | 577 to 644 |
+| 0.17.0 with its own load, once, after the third round | 32,000 | 13,008 | 1.0 | 617 |
+| This one, with the mirrors frozen for 2.5 s | 32,000, from four | 11,308, 11,811, 8,079 | 2.2 to 2.7 | 713 to 790 |
+| The same, without [the hash for resent changes](bugs/resent-changes-each-read-a-tile.md) | 32,000, from four | 11,408, 10,380, 10,069 | 2.7 to 2.8 | 643 to 734 |
+
+So twice the load keeps 0.98, 0.97 and 0.92 of its round's best rate. From four processes it keeps 0.91, 0.87 and 0.91.
+With quiet cores the load does not fall behind, and 0.17.0 left none unknown either.
+
+**A wrong guess.** On the shared machine, four loads and a stall left 45,000 to 78,000 unknown, with no election. The replicas were reading a tile for each resent change, and we took that for the cause. Without those reads it was no better.
+The loads were starved: with a share of the processors each, as the nodes have, none was unknown. One load on part of a core left 18,955 unknown, and the log grew by as many as were saved or unknown.
+A client that opens more updates than it can verify in its timeout will not learn their outcomes, and no replica can help that.

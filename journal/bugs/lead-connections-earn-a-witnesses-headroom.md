@@ -10,6 +10,8 @@
 
 Headroom by the cosigners alone would have been simpler, but the replicas that do not lead would then take 500 MiB for nothing.
 
+**Cost.** In an overload of a small registry, [12 to 22% fewer updates are saved](../overload.md#whose-fault-the-unknown-updates-were), in half the memory.
+
 **What is left.** With hundreds of cosigners, connections can still make any replica take the headroom that its leader takes anyway.
 
 **Test.** `TestClientsConnectionsEarnNoHeadroom`.

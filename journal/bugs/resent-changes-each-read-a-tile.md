@@ -8,4 +8,6 @@
 
 **Fix.** The entry's leaf hash, which the proof needs the tile's hashes for anyway, shows that the two are the same. This is only for the last 131,072 entries, whose hashes fit the cache. An older one is read and charged as before.
 
+**Gain.** In the same profile, settling requests fell from 24% to 8%. The saved rate [did not measurably rise](../overload.md#whose-fault-the-unknown-updates-were).
+
 **Test.** `TestARecentChangeThatIsSentAgainUnalteredIsNotReadFromTheLog`.
