@@ -121,7 +121,7 @@ The question, written before the run: with ten cores for the cluster and the loa
 The shared machine, at a load average of 150, gave 1,000 to 12,000 a second for one command. So the machine that was borrowed for [the hour](an-hour-at-the-peak.md) is kept for ten more minutes.
 
 **They were the load's.** On the shared machine, with the load on other cores, 51,277 were unknown, and the run took 20 s. Every cause shown was the load's own deadline. It has 16,000 updates open at most, so it fell
-10 s behind, and then [cut its updates off](bugs/load-cuts-its-own-updates-off.md). Once each had its whole timeout, none was unknown there, in five runs of six, and 6 were in one that shared the cluster's cores.
+10 s behind, and then [cut its updates off](bugs/load-cuts-its-own-updates-off.md). Once each had its whole timeout, none was unknown in five runs there, and 6 were in one where the load shared the cluster's cores.
 
 These runs had 100,000 records in memory, five replicas, 3 mirrors and 40 witnesses on ten cores, and the load on the other 22. They are updates saved a second, in three rounds, in which the host withheld more and more time.
 **In none was an update unknown or unsent.**
