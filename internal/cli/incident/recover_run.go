@@ -49,13 +49,15 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 	signatures.Returned = ceremony.ReadInbox(desk.Inbox())
 	options.Signatures, options.Propose, options.AwaitsReplicas = signatures, desk.Propose, f.wait
 	var reached stop
-	var shown string // the words of the last guide that was written
+	var shown string    // the words of the last guide that was written
+	var isOutdated bool // what the trustees are asked to sign is of a ruling that has been edited since
 	draft := watchRuling(f.ruling, options.Ruling, options.Log)
 	options.Await = func(o *recovery.Outcome, waiting *ceremony.Waiting, meanwhile func()) *ceremony.Signatures {
 		if reached = f.stopAt(cmd, signatures, o, waiting); reached.guide == nil {
 			return nil
 		}
 		copies, err := desk.Collect(cmd.Context(), waiting)
+		isOutdated = isOutdated && err != nil
 		if status := desk.Status(); err == nil && status != nil {
 			reached.guide, err = f.waitingGuide(cmd, waiting, o.Addresses, reached.order, status)
 		}
@@ -87,23 +89,28 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 	}
 	outcome, err := recovery.Run(cmd.Context(), options)
 	for pauses := retry.Doubling(time.Second, 10*time.Second); ; {
-		// Whoever has just started the command hears of a missing quorum at once, unless writes are stopped.
-		isUnattended := f.wait && (shown != "" || outcome.Writes != cosigners.Unfenced)
-		if draft.next != nil {
+		if draft.next == nil && !outcome.Superseded {
+			if outcome.GaveUpDraft || isOutdated && err != nil {
+				desk.WithdrawRecord(outcome.Record)
+			}
+			// Whoever has just started the command hears of a missing quorum at once, unless writes are stopped.
+			if isUnattended := f.wait && (shown != "" || outcome.Writes != cosigners.Unfenced); !isUnattended || !lacksOnlyQuorum(err, options.Log) {
+				break
+			}
+			// Nobody tends the mailbox in an outage. So this leaves it as a command that ends, and comes back as one that starts.
+			if desk.Close(); !pauses.Wait(cmd.Context()) {
+				break
+			}
+			f.resume(cmd.Context(), desk)
+		}
+		if draft.next != nil || draft.hasChanged() {
 			options.Log.Printf("%s has changed, so starting again under it", f.ruling)
-			options.Ruling, draft.next = draft.next, nil
+			options.Ruling, draft.next, isOutdated = draft.next, nil, true
 		} else if outcome.Superseded {
 			options.Log.Printf("a later epoch has opened, so starting again with a new fence")
-		} else if !isUnattended || !lacksOnlyQuorum(err, options.Log) || !pauses.Wait(cmd.Context()) {
-			break
-		} else if draft.hasChanged() {
-			continue
 		}
 		options.Signatures.Returned = ceremony.ReadInbox(desk.Inbox())
 		outcome, err = recovery.Run(cmd.Context(), options)
-	}
-	if outcome.GaveUpDraft {
-		desk.WithdrawRecord(outcome.Record)
 	}
 	if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits {
 		if besides := strings.TrimSpace(strings.Replace(err.Error(), waiting.Error(), "", 1)); besides != "" {
@@ -142,12 +149,17 @@ func (f *recoverFlags) desk(ctx context.Context, o *recovery.Options) *commander
 	for _, r := range o.Sources.Receipts {
 		desk.Receipts = append(desk.Receipts, r.Marshal())
 	}
+	f.resume(ctx, desk)
+	return desk
+}
+
+// resume has the desk look in the mailbox for signatures on the directory's record, before a run may replace it.
+func (f *recoverFlags) resume(ctx context.Context, desk *commander.Desk) {
 	record, _ := durable.Load(filepath.Join(f.dir, recovery.RecordFile), trust.ParseRecord) // the recovery reports damage
 	fenced, _ := durable.Load(filepath.Join(f.dir, recovery.TrustFile), trust.Parse)
 	if record != nil && fenced != nil && fenced.Current().Config.Approved(record) != nil {
 		desk.Resume(ctx, fenced, record)
 	}
-	return desk
 }
 
 // stopAt brings the order on members' keys up to date, and says what comes next.
