@@ -8,7 +8,7 @@ import (
 
 // release is in the source so that every kind of build knows it, with or without
 // tags. The Makefile reads this line.
-const release = "0.19.0"
+const release = "0.20.0"
 
 // Release returns this program's version.
 func Release() string { return release }
