@@ -264,3 +264,4 @@ Commits are named by their hashes. Those between 0.17.0 and 0.18.0 were lost, an
 - [Catching up over a narrow link: one way, and keep what came](one-way.md)
 - [Reads at a start, in an outage](reads-at-a-start.md)
 - [What the slowest trustee wastes, and what silent nodes cost](waste.md)
+- [The dense cache](dense-cache.md)

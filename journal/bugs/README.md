@@ -759,6 +759,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [merge-drafted-edit-revives-an-assignment](merge-drafted-edit-revives-an-assignment.md) | A drafted edit revived an assignment, and a deletion still stopped other orders |
 | [mirror-disk-holds-the-sale-given-up](mirror-disk-holds-the-sale-given-up.md) | A ruling gave up a saved sale that a mirror's disk held |
 | [mirror-keeps-documents-that-no-entry-names](mirror-keeps-documents-that-no-entry-names.md) | A mirror keeps any amount of documents that no entry names |
+| [mirror-misses-a-new-roster](mirror-misses-a-new-roster.md) | A mirror that slept through a new roster never rejoined |
 | [mirror-origin-size](mirror-origin-size.md) | The mirror could not read an upload in tlog-mirror v0.1.0 |
 | [mirror-serves-a-padded-checkpoint](mirror-serves-a-padded-checkpoint.md) | Anyone could pad a mirror's served checkpoint to 2 MB |
 | [mirror-with-dead-round-never-rejoins](mirror-with-dead-round-never-rejoins.md) | A mirror that held a long unsaved round never rejoined the log |
@@ -1602,6 +1603,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [waiting-check-left-out-the-last-round](waiting-check-left-out-the-last-round.md) | A waiting check showed a recovery's effect without the last round |
 | [waiting-check-never-ready-with-lost-entries](waiting-check-never-ready-with-lost-entries.md) | A waiting check never got ready for a ruling that gives entries up |
 | [waiting-recovery-exits-in-an-outage](waiting-recovery-exits-in-an-outage.md) | `recover --wait` exited if a quorum or a new replica was away |
+| [waiting-recovery-leaves-an-outdated-question](waiting-recovery-leaves-an-outdated-question.md) | `recover --wait` left a record that was no longer meant on the trustees' screens |
 | [waiting-requests-deepen-an-outage](waiting-requests-deepen-an-outage.md) | Waiting requests deepened an outage, and ended as unknown |
 | [waiting-trustee-keeps-every-turn](waiting-trustee-keeps-every-turn.md) | A waiting trustee kept every turn in memory |
 | [wal-blanking-on-btrfs-loses-a-saved-change](wal-blanking-on-btrfs-loses-a-saved-change.md) | Blanking a Raft log in place lost a saved change |
