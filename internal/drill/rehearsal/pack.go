@@ -50,7 +50,9 @@ func Pack(ctx context.Context, o Options, sittings int) (kit *Kit, err error) {
 	cores, _ := machine.Divide([]int{sitter.Cores})
 	in.cores = map[string][]int{"sitter": cores[0]}
 	err = in.stage(ctx, func(ctx context.Context) error {
+		ctx, stop := context.WithCancel(ctx)
 		defer in.background.Wait()
+		defer stop()
 		if err := in.board.holdSittings(ctx); err != nil {
 			return err
 		}
