@@ -428,6 +428,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [export-drops-providers](export-drops-providers.md) | An RPSL export dropped providers, and did not say so |
 | [export-gives-sold-as-numbers-to-the-seller](export-gives-sold-as-numbers-to-the-seller.md) | The RPSL export gave sold AS numbers to their seller |
 | [export-gives-the-state-before-a-recovery](export-gives-the-state-before-a-recovery.md) | An export gave the state that a recovery had undone |
+| [export-hides-why-it-refuses-in-an-outage](export-hides-why-it-refuses-in-an-outage.md) | An export's refusal no longer named the witnesses |
 | [export-holds-every-undone-change](export-holds-every-undone-change.md) | `export --since` held every undone change in memory |
 | [export-keeps-a-forged-handle-on-holdings](export-keeps-a-forged-handle-on-holdings.md) | Differences left a forged handle on the holder's holdings |
 | [export-keeps-the-old-handle](export-keeps-the-old-handle.md) | The RPSL export named a holder by a handle that it had given up |
@@ -944,6 +945,7 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [overlapping-appointments-leave-both-keys](overlapping-appointments-leave-both-keys.md) | Two appointments could leave a holder both custodians' keys for good |
 | [own-copy-rests-on-one-nodes-word](own-copy-rests-on-one-nodes-word.md) | An audit took one node's word for old entries, and `recover` was slow to end |
 | [own-rpsl-export-calls-for-edits](own-rpsl-export-calls-for-edits.md) | A registry of rows differed from its own RPSL export |
+| [pack-waits-for-its-own-linker](pack-waits-for-its-own-linker.md) | `pack` never ended |
 | [page-all-digit-handle-is-not-pointed-to](page-all-digit-handle-is-not-pointed-to.md) | The page said that nothing is registered for a holder's all-digit handle |
 | [page-answer-never-ages](page-answer-never-ages.md) | An answer stayed green and one second old for ever |
 | [page-back-empties-a-form](page-back-empties-a-form.md) | Going back emptied a form |

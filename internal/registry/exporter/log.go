@@ -70,8 +70,9 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 			l.askCosigners(ctx)
 		}
 	}
-	var saved checkpoint.Number
+	var saved, ofNodes checkpoint.Number
 	if len(copies) == 0 && l.head != nil && !l.heardAReplica() {
+		ofNodes = l.head.Number
 		if saved = l.seekLastRound(ctx); l.head.Number.Less(saved) { // it may have been saved since the nodes were asked
 			_, unread, failures = l.survey(ctx, locations(), patient)
 		}
@@ -83,17 +84,24 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 	case l.head == nil:
 		return nil, errors.Join(errors.New("no copy shows a fully cosigned checkpoint of this registry; name one with --source"), unread, failures)
 	case l.head.Number.Less(saved):
-		return nil, errors.Join(fmt.Errorf("nothing was exported, since the witnesses show that checkpoint %s was saved, and the nodes that answer have only %s; "+
-			"try again, or name a copy with --source to export it as it is", saved, l.head.Number), unread)
+		return nil, errors.Join(behindWitnesses(saved, l.head.Number), unread)
 	case unread != nil && len(copies) > 0:
 		return nil, errors.Join(errors.New("nothing was exported, since a source that could not be read may hold a newer checkpoint; try again, or leave it out"), unread)
 	case unread != nil:
 		log.Printf("WARNING: these nodes were not read, and may hold a newer checkpoint: %v", unread)
 	}
 	if err := l.prove(ctx, provenlog.Sources{Locations: locations(), Shown: l.shown, Patient: patient}); err != nil {
+		if ofNodes != (checkpoint.Number{}) && ofNodes.Less(l.head.Number) && ctx.Err() == nil { // The witnesses alone gave the head.
+			err = errors.Join(behindWitnesses(l.head.Number, ofNodes), err)
+		}
 		return nil, err
 	}
 	return l, nil
+}
+
+func behindWitnesses(saved, ofNodes checkpoint.Number) error {
+	return fmt.Errorf("nothing was exported, since the witnesses show that checkpoint %s was saved, and the nodes that answer have only %s; "+
+		"try again, or name a copy with --source to export it as it is", saved, ofNodes)
 }
 
 // nodes returns the newest epoch's nodes, and also those of the head's until the newest shows a checkpoint.
