@@ -12,7 +12,7 @@ The aim: 300 ms away, on five times the load's rate, a party catches up after a 
 
 A reader cannot tell a full link from a slow source by watching one source. `fetch.OneWay` therefore makes a trial: it asks a second copy beside the first, and stops the second if that only takes its share.
 The first is never stopped. A trial's result serves for 15 s, and each trial is with another copy. A copy that has sent more than the thing should take gets no credit for sending.
-Copies that failed are asked again while one is still sending, so one that trickles is never the last hope.
+Copies that failed are asked again [until all have](bugs/nodes-transfer-never-ends-beside-silent-copies.md), so one that trickles is never the last hope.
 
 Catch-ups and repairs of the log, single documents, the follower's feed and the monitor all go through it. The follower and the monitor prove each tile against the target's hashes, and keep it.
 
@@ -67,6 +67,7 @@ Nothing on the wire has changed. A far replica of 0.19.0 under a new leader took
 ## What it costs, and what is left
 
 - **Near the load's rate the aim is missed.** At 8 Mbit/s a follower took 40 s after an outage of 15, and over 75 s after one of 30. At 5 Mbit/s the monitor took 53 s after 30. Each fetches and replays in turn, and the feed is not compressed.
+- **Under 0.5 Mbit/s** a follower is [slower than it was](bugs/nodes-thin-link-is-shared-among-all-copies.md).
 - **After a snapshot** Raft sends up to 30 s of entries that the replica also fetches as tiles.
 - **An archive keeps whole chunks,** so an outage in mid-transfer can cost it two of them.
 - **A source that sends true bytes at a third of the link's rate** is not left. Several that trickle alike cost 15 s each.

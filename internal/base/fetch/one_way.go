@@ -52,8 +52,8 @@ type trial struct {
 
 func (t *Trials) latest() trial { return *cmp.Or(t.last.Load(), new(trial)) }
 
-// OneWay is [InTurn] for a transfer. While one copy is still sending, those that have failed are asked again, since they
-// may only have been behind, and one that trickles must not be the last hope. So a copy can answer more than once.
+// OneWay is [InTurn] for a transfer, and ends once every copy has failed. Until then those that have are asked again, since
+// they may only have been behind, and one that trickles must not be the last hope. So a copy can answer more than once.
 // The requests must go through [Watching], or show their replies to [Watcher].
 func OneWay[C, T any](ctx context.Context, t Transfer, copies []C, ask func(context.Context, C) T) iter.Seq[T] {
 	type answer struct {
@@ -79,7 +79,7 @@ func OneWay[C, T any](ctx context.Context, t Transfer, copies []C, ask func(cont
 		if len(copies) > 0 {
 			start(0)
 		}
-		for due, looks := t.Due, time.NewTicker(t.Look); len(f.open) > 0; {
+		for due, looks := t.Due, time.NewTicker(t.Look); slices.Contains(f.failed, false); {
 			select {
 			case <-due:
 				due = nil
@@ -195,9 +195,11 @@ func (f *field) look() bool {
 	}
 	f.looks, f.looked = f.looks+1, time.Now()
 	mayBegin := len(f.idle) > 0 && f.looks >= trialLooks
-	lead := slices.IndexFunc(f.open, func(c *call) bool { return c.counted <= f.Worth && c.pace >= max(fairRate, best/2) })
+	// On a thin link only the calls together have a fair rate.
+	isFair := func(c *call) bool { return max(c.pace, total) >= fairRate }
+	lead := slices.IndexFunc(f.open, func(c *call) bool { return c.counted <= f.Worth && c.pace >= best/2 && isFair(c) })
 	if lead < 0 {
-		return mayBegin || f.untried() >= 0 && best < fairRate
+		return mayBegin || f.untried() >= 0 && total < fairRate
 	}
 	leader := f.open[lead]
 	for _, c := range slices.Clone(f.open[lead+1:]) {
@@ -238,11 +240,21 @@ type Watching struct{ http.RoundTripper }
 // RoundTrip implements http.RoundTripper.
 func (w Watching) RoundTrip(req *http.Request) (*http.Response, error) {
 	resp, err := w.RoundTripper.RoundTrip(req)
-	if err == nil {
-		resp.Body = struct {
-			io.Reader
-			io.Closer
-		}{io.TeeReader(resp.Body, Watcher(req.Context())), resp.Body}
+	if err != nil {
+		return nil, err
 	}
-	return resp, err
+	var body io.Reader = resp.Body
+	if len(resp.TransferEncoding) > 0 {
+		body = byPackets{body}
+	}
+	resp.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.TeeReader(body, Watcher(req.Context())), resp.Body}
+	return resp, nil
 }
+
+// byPackets is for a chunked body. A read of that waits for all that it asks of a chunk, which may be a whole tile.
+type byPackets struct{ io.Reader }
+
+func (r byPackets) Read(p []byte) (int, error) { return r.Reader.Read(p[:min(len(p), 1<<10)]) }

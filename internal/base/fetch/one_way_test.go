@@ -1,8 +1,13 @@
 package fetch
 
 import (
+	"bufio"
 	"context"
+	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -100,5 +105,80 @@ func TestNoCopyHoldsUpATransfer(t *testing.T) {
 				t.Errorf("%s: it took %v, and may take %v", name, took, c.within)
 			}
 		})
+	}
+}
+
+func TestATransferEndsOnceEveryCopyHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const patience = 15 * time.Second
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		began, answered := time.Now(), map[string]bool{}
+		hang := func(ctx context.Context, name string) string {
+			sleep.For(ctx, patience)
+			return name
+		}
+		for name := range OneWay(ctx, Transfer{Look: time.Second}, []string{"one", "another", "a third"}, hang) {
+			answered[name] = true
+		}
+		if took := time.Since(began); took > patience+3*time.Second || len(answered) != 3 {
+			t.Errorf("it ended after %v, with the answers of %v", took, answered)
+		}
+	})
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(req *http.Request) (*http.Response, error) { return f(req) }
+
+func TestAChunkIsShownToTheWatcherAsItArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunk, sent = 32 << 10, 8 << 10
+		near, far := io.Pipe()
+		go fmt.Fprintf(far, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s", chunk, make([]byte, sent))
+		web := Watching{roundTripper(func(req *http.Request) (*http.Response, error) { return http.ReadResponse(bufio.NewReader(near), req) })}
+		var arrived byteCount
+		resp, err := web.RoundTrip(httptest.NewRequestWithContext(Watch(t.Context(), &arrived), http.MethodGet, "/tile", nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer resp.Body.Close()
+		defer far.Close()
+		go io.ReadFull(resp.Body, make([]byte, chunk)) // as a decompressor does
+		if synctest.Wait(); arrived.Load() != sent {
+			t.Errorf("it was shown %d of the %d bytes that have come", arrived.Load(), sent)
+		}
+	})
+}
+
+func TestATransferCrossesALinkOnceThatOnlyOneCopyCanFillFairly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const linkRate, bytes = fairRate * 7 / 4, 400_000
+		if _, crossed := cross(t, nil, make([]sender, 3), bytes, linkRate, 900*time.Millisecond); crossed > bytes*3/2 {
+			t.Errorf("%d bytes crossed for %d", crossed, bytes)
+		}
+	})
+}
+
+// A follower's trial opens dozens of connections, which take a thin link from the transfer for seconds.
+func TestKnownIssueEachStallOfAThinLinkStartsAnotherTrial(t *testing.T) {
+	const packet, linkRate, lasts, every, stall = 1500, 2 * fairRate, 30 * time.Second, 4 * time.Second, time.Second
+	var calls atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		link, began := rate.NewLimiter(linkRate, packet), time.Now()
+		ask := func(ctx context.Context, _ int) bool {
+			for calls.Add(1); time.Since(began) < lasts; _, _ = Watcher(ctx).Write(make([]byte, packet)) {
+				if !sleep.For(ctx, stall-(time.Since(began)+stall)%every) || link.WaitN(ctx, packet) != nil {
+					return false
+				}
+			}
+			return true
+		}
+		for range OneWay(t.Context(), Transfer{Look: 400 * time.Millisecond, Worth: 1 << 30}, []int{0, 1}, ask) {
+			break
+		}
+	})
+	if trials := calls.Load() - 1; trials > int64(lasts/trialMemory)+1 {
+		t.Skipf("known issue: it made %d trials in %v", trials, lasts)
 	}
 }

@@ -65,6 +65,14 @@ func TestKnownIssueAFollowerWithAnOldDirectoryGoesBackWhileNoCosignerAnswers(t *
 	}
 }
 
+// It cannot tell this from an outage in which that mirror is current, and its own directory sound.
+func TestKnownIssueAMirrorThatIsBehindLetsAFollowerWithAnOldDirectoryGiveRDAP(t *testing.T) {
+	o := outage{cosigned: []uint64{10, 11}, witnesses: refuses, mirrors: refuses, lastMirror: 1, mirrored: 10, floor: 5}
+	if silence, isAlone, _ := o.after(t); silence < time.Minute && !isAlone {
+		t.Skip("known issue: it gives RDAP and WHOIS behind what it served before")
+	}
+}
+
 func TestAFollowerThatHearsNoCosignerGivesNoRDAPOrWHOIS(t *testing.T) {
 	for name, c := range map[string]struct {
 		outage

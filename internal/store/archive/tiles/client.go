@@ -281,9 +281,10 @@ func (c *Client) getTile(ctx context.Context, t tlog.Tile, limit int64, fetched 
 }
 
 // getAmong is get for one of a read's tiles, of which so many have been fetched. Only whole chunks can be proven
-// and kept, so a Learning client asks again after a broken connection, for as long as other tiles come.
+// and kept, so a Learning client asks again after a broken connection, for as long as other tiles come. It does so
+// once after a timeout too: on a full link that drops packets, the other requests can starve one.
 func (c *Client) getAmong(ctx context.Context, path string, limit int64, fetched *atomic.Int64) ([]byte, error) {
-	for before := int64(0); ; {
+	for before, wasLate := int64(0), false; ; {
 		body, err := c.get(ctx, path, limit)
 		if err == nil {
 			fetched.Add(1)
@@ -291,11 +292,11 @@ func (c *Client) getAmong(ctx context.Context, path string, limit int64, fetched
 		}
 		_, network := errors.AsType[*net.OpError](err)
 		broken := network || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
-		now := fetched.Load()
-		if !c.reconnects || !broken || now == before {
+		now, isLate := fetched.Load(), errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
+		if !c.reconnects || !broken && (!isLate || wasLate) || now == before {
 			return nil, err
 		}
-		before = now
+		before, wasLate = now, wasLate || isLate
 	}
 }
 

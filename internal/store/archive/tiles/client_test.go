@@ -2,9 +2,16 @@ package tiles
 
 import (
 	"bytes"
+	"context"
+	"io"
 	"net/http"
 	"runtime"
+	"strings"
 	"testing"
+	"testing/synctest"
+
+	"meridian.example/cadastre/internal/base/retry"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 func TestSmallZstandardReplyCannotTakeMuchMemory(t *testing.T) {
@@ -27,5 +34,38 @@ func TestSmallZstandardReplyCannotTakeMuchMemory(t *testing.T) {
 		if used := after.TotalAlloc - before.TotalAlloc; err == nil || used > 8*maxBundle {
 			t.Errorf("with %s, the reply took %d MiB: %v", name, used>>20, err)
 		}
+	}
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(req *http.Request) (*http.Response, error) { return f(req) }
+
+func TestARequestThatTheOthersStarveIsMadeOnceMore(t *testing.T) {
+	tile := bytes.Repeat([]byte{0, 1, 'x'}, segment.TileSize)
+	for name, c := range map[string]struct {
+		starved, tiles, asks int
+		isRead               bool
+	}{
+		"once":            {starved: 1, tiles: 4, asks: 2, isRead: true},
+		"for ever":        {starved: 100, tiles: 4, asks: 2},
+		"with none other": {starved: 1, tiles: 1, asks: 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			asks := 0
+			web := &http.Client{Transport: roundTripper(func(req *http.Request) (*http.Response, error) {
+				if strings.HasSuffix(req.URL.Path, "/000") {
+					if asks++; asks <= c.starved {
+						<-req.Context().Done()
+						return nil, context.Cause(req.Context())
+					}
+				}
+				return &http.Response{StatusCode: http.StatusOK, Request: req, Body: io.NopCloser(bytes.NewReader(tile))}, nil
+			})}
+			_, err := NewClient(t.Context(), "http://node/log", web).Learning(new(retry.Limit)).Read(0, c.tiles*segment.TileSize, new(segment.Buffer))
+			if (err == nil) != c.isRead || asks != c.asks {
+				t.Errorf("%s: the first tile was asked for %d times: %v", name, asks, err)
+			}
+		})
 	}
 }
