@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	mathrand "math/rand/v2"
 	"net/http"
@@ -102,10 +103,24 @@ func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 
 // The link needs up to 55% of a call's time. Where the replica that is asked first trickles, that takes half, and it needs up to a third.
 func TestADocumentCrossesAnyLinkThatHasTheTime(t *testing.T) {
+	if err := crossLinks(t, 600<<10, 2000); err != nil {
+		t.Error(err)
+	}
+}
+
+// This one sends quickly enough to be left the link, and the others then share it in the second half.
+func TestKnownIssueAReplicaThatSendsSteadilyButSlowlyFailsADownload(t *testing.T) {
+	if err := crossLinks(t, 2<<20, 40_000); err != nil {
+		t.Skipf("known issue: %v", err)
+	}
+}
+
+// crossLinks saves and fetches a document of at least some bytes over seeded links. On every other one the first replica trickles, and sends it at a given rate.
+func crossLinks(t *testing.T, least int, trickle rate.Limit) (failures error) {
 	for seed := range uint64(8) {
 		inBubble(t, func(t *testing.T, b *bubble, _ *client.Change) {
 			random, trickles := mathrand.New(mathrand.NewPCG(seed, 0)), seed%2 == 1
-			content := make([]byte, 600<<10+random.IntN(1<<20))
+			content := make([]byte, least+random.IntN(1<<20))
 			timeout, share := time.Duration(15+random.IntN(15))*time.Second, map[bool]float64{false: 0.55, true: 1.0 / 3}[trickles]
 			down := float64(len(content)) / (timeout.Seconds() * share * (1 - random.Float64()/4))
 			in, out := rate.NewLimiter(rate.Limit(down*4/3), 4096), rate.NewLimiter(rate.Limit(down), 4096)
@@ -114,7 +129,7 @@ func TestADocumentCrossesAnyLinkThatHasTheTime(t *testing.T) {
 			far := http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
 				up, back := []*rate.Limiter{in}, []*rate.Limiter{out}
 				if trickles && (q.URL.Path == api.PathSubmit && submits.Add(1) == 1 || q.URL.Path == api.PathDocument && reads.Add(1) == 1) {
-					up, back = append(up, rate.NewLimiter(2000, 4096)), append(back, rate.NewLimiter(2000, 4096))
+					up, back = append(up, rate.NewLimiter(2000, 4096)), append(back, rate.NewLimiter(trickle, 4096))
 				}
 				body, err := io.ReadAll(paced(q.Context(), q.Body, up...))
 				if err != nil || !sleep.For(q.Context(), roundTrip) {
@@ -138,8 +153,9 @@ func TestADocumentCrossesAnyLinkThatHasTheTime(t *testing.T) {
 				_, err = c.Document(t.Context(), saved.Index, details.Hash(), key)
 			}
 			if err != nil {
-				t.Errorf("seed %d: %d bytes at %.0f a second, within %v: %v", seed, len(content), down, timeout, err)
+				failures = errors.Join(failures, fmt.Errorf("seed %d: %d bytes at %.0f a second, within %v: %w", seed, len(content), down, timeout, err))
 			}
 		})
 	}
+	return failures
 }

@@ -9,6 +9,6 @@
 **Fix.** A request of any size stays open after its turn, and one with documents has half of the call before the next replica is sent it. A read asks no other replica while a long reply comes steadily, for the first half of the call.
 That rule replaces the one that scans had, and covers pages of lookups and histories too. Between nodes, one peer sends a document at a time. See [One way](../one-way.md).
 
-**What is left.** `--timeout` still bounds the call. A download may need about 60% of it, or a third beside a replica that trickles. A server gives one request or reply 30 s, unless `--limit` says otherwise, so 4 MiB need 1.5 Mbit/s.
+**What is left.** `--timeout` still bounds the call. A download may need about 60% of it, or a third beside a replica that trickles, and [less beside one that limps](nodes-limping-replica-fails-a-download.md). A server gives one request or reply 30 s, unless `--limit` says otherwise, so 4 MiB need 1.5 Mbit/s.
 
 **Test.** `TestALargeDocumentCrossesASlowLink`, `TestADocumentCrossesAnyLinkThatHasTheTime`, `TestADocumentCrossesANarrowLinkAboutOnce`.

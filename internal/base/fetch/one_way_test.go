@@ -144,7 +144,8 @@ func TestAChunkIsShownToTheWatcherAsItArrives(t *testing.T) {
 		}
 		defer resp.Body.Close()
 		defer far.Close()
-		go io.ReadFull(resp.Body, make([]byte, chunk)) // as a decompressor does
+		body := io.Reader(resp.Body)
+		go func() { _, _ = io.ReadFull(body, make([]byte, chunk)) }() // as a decompressor does
 		if synctest.Wait(); arrived.Load() != sent {
 			t.Errorf("it was shown %d of the %d bytes that have come", arrived.Load(), sent)
 		}
