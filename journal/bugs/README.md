@@ -783,6 +783,10 @@ An entry is named after the script that first showed its bug. Some are [still op
 | [nginx-spools-and-holds-back-excerpts](nginx-spools-and-holds-back-excerpts.md) | nginx spooled excerpts to its disk, and held back their keep-alives |
 | [no-alert-for-a-server-that-keeps-dying](no-alert-for-a-server-that-keeps-dying.md) | No alert fired for a monitor or follower that kept dying |
 | [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice told of a transfer that was given up |
+| [nodes-limping-replica-fails-a-download](nodes-limping-replica-fails-a-download.md) | A replica that sends a document steadily but slowly makes the download fail |
+| [nodes-mirror-that-is-behind-vouches-for-a-follower](nodes-mirror-that-is-behind-vouches-for-a-follower.md) | One mirror that is behind lets a follower with an old directory give old RDAP answers |
+| [nodes-thin-link-is-shared-among-all-copies](nodes-thin-link-is-shared-among-all-copies.md) | On a thin link that drops packets, the monitor raises a false alarm, and a follower does not catch up |
+| [nodes-transfer-never-ends-beside-silent-copies](nodes-transfer-never-ends-beside-silent-copies.md) | A follower that is catching up when its upstreams hang never follows a recovery |
 | [nodes2-audit-blames-a-node-that-withholds](nodes2-audit-blames-a-node-that-withholds.md) | An audit blamed the nodes that withheld a document as their seed said |
 | [nodes2-backup-check-passes-a-planted-withheld-list](nodes2-backup-check-passes-a-planted-withheld-list.md) | A list that was planted in a backup hid evidence |
 | [nodes2-released-document-is-left-in-the-backup](nodes2-released-document-is-left-in-the-backup.md) | The way to keep a document whose erasure was lost left it only in a backup |
