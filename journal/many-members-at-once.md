@@ -118,3 +118,21 @@ The drill now gives its crowd the lowest priority. Two such runs then had no fai
 - 998 finished in 403 s, and two did not, so the aim is missed. No design gets the busiest through 15 Mbit/s in 8 minutes with proofs. Its signatures alone take 6 minutes, and its entries as the log stores them 9. The other would need about 11 as the parts are now.
 - The victim's watch took a round trip for the cause of each undone change. Fetching those together took its list of 5,398 from 43 and 46 s to 25, of which about 2 s are a shorter tail. What takes the 25 was not traced.
 - The drill's members share 24 cores, which real ones do not.
+
+## Looked at again, for 0.20.0
+
+0.18.0 once finished only 803 of the 1,000. **The cause is not established, and the thousand have not been run again.** What follows is from 40 or 50 members of 150 holders, on 3 million changes, which gives each chunk about the same load. The machine was busy, so only processor time counts.
+
+| Guess | Finding |
+|---|---|
+| The watch became slower. | No. For the same 1.9 million changes, 0.17.0's took 68.6 s and 0.19.0's 69.3. |
+| The shares of work make the sweep go round more often. | A little. With eight times the work allowed a visit, it made 307 and 480 visits to 54 chunks, in turn with 499 and 470. The replica took 53 and 57 s, in turn with 64 and 60. That was left alone. |
+| Mirrors now sweep too, and starve the drill's members. | Not tested. Three nodes can take 24 of the 32 cores for as long as anybody rides, and the members have the lowest priority. By the figure above they need 3,300 s, so they cannot finish on 7 cores. |
+
+| Where the time goes | |
+|---|---|
+| A member's 36 µs for a change | Fetching and proving 18%; the base's carry 12%; printing 14%; signatures that were checked alone 8% |
+| A replica's 17 µs | Reading and indexing chunks 45%; proofs 16%, nearly all to hash the tiles a second time; compression 6% |
+| The victim's 23 s | 170 round trips in turn, each for 32 of its undone changes: 14 s at 80 ms. That is left. |
+
+Two things were mended. Each verdict of a carry cleared a buffer of 64 KiB, and a change with two signatures was left out of the batches. Together they took the members' 69.3 s to 60.6, in one run each.

@@ -114,3 +114,15 @@ A replica that judges a change has first looked for its receipt.
 
 Messages that name commands are reworded by one table, with a test that each original still exists. Splitting each at its source, as `precheck.Stop` does,
 would not reach the refusals of a leader of an older release.
+
+## A round trip less, in 0.20.0
+
+0.18.0 seemed slower than 0.17.0 at 300 ms, with 5.7 s against 5.2. But the 5.2 came from the benchmark that left the replica off the line. These are both on today's, in turn, under a load of 120:
+
+| 0.17.0 | 0.19.0 | With the connections made ahead |
+|---|---|---|
+| 6.56, 6.95 | 6.19, 6.10 | 6.09, 5.81 |
+
+The worker now asks the replicas that the trust file names last for `/healthz`, while the program loads. It reads only those lines, and uses no reply. The first version followed redirects, which `TestAFalseProofIsNeverShown` caught.
+
+The goal of 4 s is out of reach: the program's bytes take 3.5 s, and five round trips 1.5. The best level of gzip saved 0.4%, and a build without inlining was larger, so neither was kept. No package has over a twentieth of the bytes.

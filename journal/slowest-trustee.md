@@ -45,3 +45,18 @@ The goal of a quarter, or 21 s, is **missed**. The trustee still needs 4.5 s bef
 - Tiles in the stored form would save 3 MB, but need a new call, in which a node encodes for anyone who asks.
 - The ruling's replay could begin during the download, but it takes the tail's signatures and state from the replay before it.
 - Chunks share a narrow link and end together, so the trie cannot start on the first.
+
+## Where its time goes in 0.20.0
+
+This is one run of 6 million changes and 300,000 records on a busy machine, with the bytes of a second. It took 25.2 s, of which writes stopped for 6.6. The slowest trustee's floor for the new entries is 5.8 s. **The 40 million have not been timed again,** and nothing here was changed.
+
+| The slowest trustee | s | MB |
+|---|---|---|
+| Three searches for epochs, the vouches, and the head | 3.9 | 3.6 of clocks |
+| Opening the sources and its progress | 0.8 | 0.2 |
+| The new entries | 9.8 | 5.8 stored, and 7.8 as tiles |
+| The ruling | 2.3 | |
+| From its signature on the fence to that on the record | 5.1 | 1.0 |
+| From there to the first update | 3.3 | |
+
+The processors are under a tenth busy. The worst gap is still the entries outside whole chunks, which take nearly twice the bytes.
