@@ -134,3 +134,7 @@ Nothing there is both cheap and safe to take. The scheduler's share is threads t
 - A node that started from a recovery's seed [kept files of its sources open](bugs/complete-archive-keeps-its-sources-open.md), which is now fixed.
 - The monitor still held 197 MB of its first audit's stored state after 30 minutes. At full size it had 620 MiB of deleted files open for all its life. That does not grow either.
 - Not run: twice the lookups, real disks, an idle cluster, RDAP, WHOIS and feeds under load, and anything that happens daily.
+
+### The peak again, on a machine of its own
+
+The question, written before the run: does 0.20.0 still answer 150,000 lookups a second beside 2,000 updates, as 0.17.0 does? The hour was of 0.19.0, and the runs in turn were spoiled by their host. One borrowed machine of 32 cores is the least that can say.
