@@ -328,6 +328,23 @@ func (c *checker) modelFor(change *entry.Change, by int64) *model {
 	return nil
 }
 
+// wasRecoveredFrom reports whether a quorum of witnesses had by a time been seen in a recovery's epoch that voids a change.
+// No client need have been shown the head by then, if its last round was never acknowledged.
+func (c *checker) wasRecoveredFrom(change *entry.Change, by int64) bool {
+	return slices.ContainsFunc(c.chain.Epochs(), func(e *trust.Epoch) bool {
+		if before := c.chain.Epoch(e.Number - 1); before == nil || before.Context != change.Context || e.Context == change.Context {
+			return false
+		}
+		moved := map[string]bool{}
+		for _, s := range c.Stands {
+			if _, role := e.Cosigner(s.Name); role == trust.Witness && s.Epoch >= e.Number && s.Seen <= by {
+				moved[s.Name] = true
+			}
+		}
+		return len(moved) >= e.Config.Witnesses.Quorum
+	})
+}
+
 // checkRefusal demands that the final log explains a refusal that blames the change.
 func (c *checker) checkRefusal(w *submit) {
 	s := c.Sent[w.Change]
@@ -343,6 +360,9 @@ func (c *checker) checkRefusal(w *submit) {
 		return
 	}
 	m := c.modelFor(change, w.End)
+	if m != nil && strings.Contains(w.Why, "before the latest recovery") && c.wasRecoveredFrom(change, w.End) {
+		return
+	}
 	if !named || c.robbedAt(w.Start, w.End) || s.Kind == "bad" || m == nil {
 		return
 	}
