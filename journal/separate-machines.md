@@ -82,3 +82,35 @@ Region C was cut off for 41 s, with the old leader in it, and no gap between sav
 **The question.** Run 2's eleven cuts stopped writes for 99 s, and the target is 60. How long is that stop now, if each program returns as promptly as its service would? And do the mirrors' dense caches survive a loss of power?
 
 One machine cannot say, since the stop is made of round trips, of a real link's speed, and of what a disk forgets. The same 19 machines are the least that separate the parties. The scripts were written anew, and tried first on one machine, at 600,000 changes and with kills for the cuts.
+
+**The answer: 34.9 s,** in one run, on e1dc7e39. That is within the target, and misses the goal of 30. No verdict of 5,470 was wrong, `verify --log` recomputed the certificate, and all five new replicas had the whole archive 6.5 minutes after the first update. After its three cuts, the mirror's cache had the same 142 files as the others', none damaged. The machines were held for 17 core-hours.
+
+| Run | Programs | To the first update | Writes stopped by the fence | Updates before it: p50; p99 |
+|---|---|---|---|---|
+| 2 | 607dc9ee | 467 s | 99.1 s | 1.62; 2.58 s |
+| 6 | e1dc7e39 | 342 s | 34.9 s | 0.99; 2.17 s |
+
+The cuts were run 2's, and so was region C's loss for 41 s with the old leader in it, in which no gap between saved writes reached 0.9 s. The cut of all five new replicas stopped writes for another 4.2 s. The slow trustee's link took in 479 MB.
+
+**Not all of the gain is the product's.** Each program was restarted 2 s after its cut, as by the units in `deploy/`, or 3 s for two of the mirror's. In run 2 the operator's alone took 24 s. The 38 s of its second download are gone, though its disk still had room for only 2.7 GB.
+
+Other differences: 0.19.0 generated and packed the history. The mirrors' and old replicas' finished segments were links to another disk, so that the caches had room. Those took 100 to 130 s on 2 cores, before the clock. The mirror that lost power was region A's, and the audit was cut at 85% of its download. Disks were not capped, no packet was lost, and no mirror lied.
+
+| Where the stop went | Seconds |
+|---|---|
+| The operator is cut after sending the fence, and restarts | 2.2 |
+| It asks all cosigners for a newer epoch, while the mirror is away | 6.1 |
+| It fences again, and drafts the record | 6.1 |
+| The trustees check and sign, and one is cut | 7.9 |
+| The epoch opens, through the cuts of the operator and the mirror | 5.5 |
+| The seed is delivered | 2.7 |
+| Until a leader, with one replica cut | 2.1 |
+| Until the first receipt | 2.4 |
+
+**What stands between that and 30 s** is the second row. The operator was cut before it had saved an answer, so it did not know that the fence was its own. After another's fence it waits for every cosigner, for up to 20 s. By the times in the logs it waited for the mirror, whose frozen program had taken the call. That was not confirmed by a run without it.
+
+**The first audit began again from entry 0,** since it was cut after 86 s, before it had first saved its progress. That cost nothing, as the slow trustee was ready 72 s after the others.
+
+**The record had 10 violations in 221,996 operations, and they were the checker's.** New replicas had rightly refused changes that were signed before the recovery. The checker took an epoch for ended only once a client had been shown its head. That head's last round was never acknowledged, and the refusals came up to 41 ms before the first answer. Such a refusal now also counts as explained once a quorum of witnesses has been seen in the recovery's epoch. The same record then has no violation, and all 71 of its doctored copies are caught.
+
+**On one machine** there were three tries. The first hung, since my script froze a trustee at the wrong line. The second had no violation in 21,811 operations, and the third had 230 in 45,386. Both stopped writes for 9 s, and had no wrong verdict. All 230 were of time, in a minute in which the shared machine was short of memory. The replicas and the operator's audit stalled alike, for up to 15 s, while the recorder was at most 0.5 s late. The programs ask for huge pages and the recorder does not, and the kernel had counted 161,000 stalls for compaction. So that may be the cause, which was not shown.
