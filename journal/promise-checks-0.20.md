@@ -74,6 +74,6 @@ Every commit since 0.19.0 that removed a line of a test, load or checker was rea
 | 786612c5 | An update that the load sends late has up to twice `--timeout`, and one never sent counts as `updates_unsent`. So "none unknown" must be judged on the sum. Latency still counts from the planned time. |
 | 00c98ef0 | A scan must still read a tile that always takes 100 s, but one of 2 MB, and no longer a small one. |
 | 95d05503 | A leader among silent cosigners now resigns after 8 s, not 5, and its scenario says so. |
-| dcd08a5f | A follower's known issue of a kill in mid-round is narrowed to a round that half of the witnesses have. |
+| dcd08a5f | A follower's known issue of a kill in mid-round is narrowed to a round that half of the witnesses have. It also dropped the case of a directory that may be a round old, which a second reader noticed, and which is back. |
 | 8137655c | A feed that drags now takes 2 s in its test, and not just under the limit that the fix removed. The demand is the same. |
-| The recorder's `wasRecoveredFrom` | It explains one more kind of refusal, for [a reason that a run showed](separate-machines.md#again-for-0200). Its author has had no second reader. |
+| The recorder's `wasRecoveredFrom` | It explains one more kind of refusal, for [a reason that a run showed](separate-machines.md#again-for-0200). A second reader, also a model, found that it can excuse no loss. |

@@ -251,15 +251,16 @@ func TestAFollowerWithANewOrOldDirectoryDoesNotPassOverTheWitnessesLastRound(t *
 		outage
 		answers bool
 	}{
-		"the mirrors are down":        {outage{cosigned: ahead, mirrors: refuses}, false},
-		"the mirrors hang":            {outage{cosigned: ahead, mirrors: hangs}, false},
-		"the mirrors cosigned it":     {outage{cosigned: ahead, mirrored: 11}, false},
-		"the mirrors lack it":         {outage{cosigned: ahead, mirrored: 10}, true},
-		"there is no later round":     {outage{cosigned: []uint64{9, 10}, mirrors: refuses}, true},
-		"its directory is old":        {outage{cosigned: ahead, mirrors: refuses, floor: 5}, false},
-		"it served that round itself": {outage{cosigned: ahead, mirrors: refuses, floor: 11}, true},
-		"it served one round of two":  {outage{cosigned: []uint64{10, 11, 12}, mirrors: refuses, floor: 11}, false},
-		"it served three more rounds": {outage{cosigned: []uint64{11, 12, 13}, mirrors: refuses, floor: 13}, true},
+		"the mirrors are down":             {outage{cosigned: ahead, mirrors: refuses}, false},
+		"the mirrors hang":                 {outage{cosigned: ahead, mirrors: hangs}, false},
+		"the mirrors cosigned it":          {outage{cosigned: ahead, mirrored: 11}, false},
+		"the mirrors lack it":              {outage{cosigned: ahead, mirrored: 10}, true},
+		"its directory may be a round old": {outage{cosigned: ahead, mirrors: refuses, floor: 10}, false},
+		"there is no later round":          {outage{cosigned: []uint64{9, 10}, mirrors: refuses}, true},
+		"its directory is old":             {outage{cosigned: ahead, mirrors: refuses, floor: 5}, false},
+		"it served that round itself":      {outage{cosigned: ahead, mirrors: refuses, floor: 11}, true},
+		"it served one round of two":       {outage{cosigned: []uint64{10, 11, 12}, mirrors: refuses, floor: 11}, false},
+		"it served three more rounds":      {outage{cosigned: []uint64{11, 12, 13}, mirrors: refuses, floor: 13}, true},
 	} {
 		if answers := c.answersAtStart(t); answers != c.answers {
 			t.Errorf("%s: it answers: %v", name, answers)
