@@ -265,3 +265,6 @@ Commits are named by their hashes. Those between 0.17.0 and 0.18.0 were lost, an
 - [Reads at a start, in an outage](reads-at-a-start.md)
 - [What the slowest trustee wastes, and what silent nodes cost](waste.md)
 - [The dense cache](dense-cache.md)
+- [What the changes of 0.20.0 cost, and what their testers found](cost-of-0.20.md)
+- [The checks of the promises for 0.20.0](promise-checks-0.20.md)
+- [A whole recovery among a thousand witnesses](recovery-among-a-thousand-witnesses.md)

@@ -138,3 +138,15 @@ Nothing there is both cheap and safe to take. The scheduler's share is threads t
 ### The peak again, on a machine of its own
 
 The question, written before the run: does 0.20.0 still answer 150,000 lookups a second beside 2,000 updates, as 0.17.0 does? The hour was of 0.19.0, and the runs in turn were spoiled by their host. One borrowed machine of 32 cores is the least that can say.
+
+**It does.** `time-writes.sh D peak` first gave 0.17.0 143,306 and 137,099 lookups a second, and 86f9a48c, in turn, 130,546 and 119,123, with none failed. That looked like a loss of a tenth. But the host was withholding cores,
+and each build is loaded by its own drill. So the same two clusters then got 10 s from each drill. All six runs held the rate, on the same cores.
+
+| Servers | Drill | Lookups a second | Updates: p50; p99, ms | The replicas' cores |
+|---|---|---|---|---|
+| 0.17.0 | 0.17.0 | 149,993 | 156; 270 | 10.7 |
+| 0.17.0 | 86f9a48c | 149,851 and 149,709 | 148; 252, and 150; 262 | 10.5 and 11.0 |
+| 86f9a48c | 0.17.0 | 149,928 and 149,870 | 153; 262, and 150; 264 | 10.4 and 10.9 |
+| 86f9a48c | 86f9a48c | 149,799 | 139; 248 | 10.5 |
+
+Offered 200,000 lookups and no updates, the old servers gave 189,520 and 182,984, and the new 191,603 and 200,000. An earlier series, on a host that withheld over a quarter of its time, missed the rate in two of three new runs, once with 387,945 failures, and in one of three old ones.

@@ -34,7 +34,7 @@ None of these was run again. The figures are those of the entries that are linke
 | An operator with no room for the log crashes after the fence | Writes stopped for [99 s](separate-machines.md#what-is-left), against an aim of 60, and 38 went to downloading again. Later runs had 16 and 25 s, but not that crash. |
 | A leader far from members and witnesses | Updates' p99 was [2.6 s](separate-machines.md). |
 | A frozen replica | An edit that is not saved [waits 5 s](figures-0.18.md) for its outcome. |
-| 1,000 witnesses on 8 cores | One of [three runs](../docs/figures.md#a-thousand-witnesses) refused 143 updates, for a reason that was not kept. |
+| 1,000 witnesses on 8 cores | One of [three runs](figures-0.18.md#what-the-manual-gave-up-to-0190) refused 143 updates, for a reason that was not kept. |
 | 1,000 members list their pasts in 8 minutes | [998 did](figures.md#many-members-in-0170) on 0.17.0, and the other two had filled their links. One run during the work on 0.18.0 had only 803. Its cause is unknown, and the run was not repeated. |
 
 ## Fixed
@@ -52,7 +52,7 @@ None of these was run again. The figures are those of the entries that are linke
 | One silent witness adds 20 s to a trustee's check | [Removed](frozen-cosigners.md), at the cost of the rival above. |
 | A killed check pulls 1.36 logs | [Stopovers](stopovers.md). It pulls 1.00 at 20 million changes. |
 | `watch --whole-log` pulls 23% too much | [a-slow-watch-fetches-its-chunks-twice](bugs/a-slow-watch-fetches-its-chunks-twice.md) |
-| Among 1,000 witnesses the p99 reaches 2 s on 32 cores | It is [0.5 to 0.6 s](../docs/figures.md#a-thousand-witnesses). |
+| Among 1,000 witnesses the p99 reaches 2 s on 32 cores | It is [0.5 to 0.6 s](figures-0.18.md#what-the-manual-gave-up-to-0190). |
 
 ## No bug
 

@@ -27,7 +27,7 @@ The changes were timed together. The last column has what the traces show of eac
 | The slowest trustee has the head; the entries; their state; the ruling | 4.3; 15.1; 18.6; 24.3 | 3.9; 13.0; 14.9; 19.9 |
 | Checking and signing the record | 3.7, 3.5 | 2.7, 2.8 |
 
-The two columns are from two machines of one kind, and were not run in turn. The slower new run was being profiled. No verdict was wrong. [Figures](../docs/figures.md#a-prepared-incident) has the method.
+The two columns are from two machines of one kind, and were not run in turn. The slower new run was being profiled. No verdict was wrong. [Figures](figures-0.18.md#what-the-manual-gave-up-to-0190) has the method.
 
 Two more changes followed from the last traces, and were not timed by themselves. The state took 7 s to reach the new replica, at 8 pieces for each round trip, and 16 are now allowed.
 And a trustee saved its progress while the ruling's replay needed the cores, so a turn of under a minute now goes unsaved if another ruling waits.

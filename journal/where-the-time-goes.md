@@ -191,6 +191,76 @@ The bench now links the copies by itself, so no script was needed. Nothing enfor
 
 **After the clock,** the trustees took 275 s to publish their base. A member at 15 Mbit/s then listed a bystander's whole past in 14.9 s and 11.0 MB, and the victim's 5,911 changes in 30.3 s and 11.7 MB. The aim allows 10 MB and 2 kB a change. Only 350 entries name the bystander, but it also gets others' changes to numbers that it has sold, and this run did not print their number. A bystander's list in the same log had [9,234 changes](many-members-at-once.md) in 9.4 MB before the recovery. A watch from before the incident took 41 s and 67 MB. On 0.16.0, the first and the last had not finished in 3 minutes.
 
+## The full size, before and after the dense form
+
+Both ran on one history, one after the other, on a machine that other work kept at a load of 30 to 300. Their files were in memory, and the operator's file system was large enough for it to keep the whole log.
+The first had no priority for its first 21 minutes, in which its operator was starved. That did not delay the slowest trustee, whose link was full.
+
+| | 0.19.0 | 6de22aa5 |
+|---|---|---|
+| **To the first update** | **2,786 s, or 46.4 minutes** | **2,160 s, or 36.0 minutes** |
+| The limit, for the bytes of that form | 2,562 s | 2,041 s |
+| Writes stopped | 8.8 s | 8.2 s |
+| The slowest trustee: MB pulled; needed; CPU s | 5,083; 4,803; 465 | 3,907; 3,826; 733 |
+| The others' MB | 6,522 and 6,467 | 5,027 and 4,760 |
+| A sitting at 15 Mbit/s: s; MB in; out | 2,683; 2,967; 1,839 | 2,320; 2,267; 1,843 |
+| Updates saved; refused | 555,336; 0 | 429,971; 390 |
+| Wrong verdicts of 5,470 | 0 | 0 |
+
+The second run's drill, mirrors and sitting were of 86f37b49. Its mirrors made their caches in 209 s before the clock, with up to 698 s of CPU and 4.4 GB each.
+Its first refusal came when no witness had answered a round. That was about when the machine was short of memory, and other programs stalled for seconds too. We did not show that this was the cause.
+
+Before:
+
+| Phase | Party | Done at | Computing | On link | On disk | CPU s (of cores) | MB in, out (of link) | Disk MB, I/O wait | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| get ready, 2772.8 s | operator | 1538.8 | 1355.3 | 461.7 | 25.7 | 5926.5 (27%) | 67161.5, 639.8 (19%) | 19877, 82.2 | trustee-3 908.0, replies 22.2 |
+|  | trustee-1 | 1662.3 | 390.0 | 513.0 | 3.4 | 689.7 (6%) | 6518.7, 9.4 (19%) | 6541, 15.3 | operator 974.3, trustee-3 890.4, replies 1.8 |
+|  | trustee-2 | 1689.4 | 322.2 | 1021.8 | 7.3 | 645.5 (6%) | 6463.7, 9.8 (37%) | 6527, 20.1 | trustee-3 876.5, operator 541.3, replies 3.7 |
+|  | trustee-3 | 2772.8 | 51.8 | 2680.6 | 0.9 | 354.8 (3%) | 5080.3, 5.5 (98%) | 2645, 10.0 | operator 27.4, replies 12.1 |
+| fence and draft, 6.4 s | operator | 2779.3 | 4.2 | 0.0 | 0.0 | 10.1 (20%) | 2.0, 1.1 (0%) | 205, 0.1 | replies 2.2 |
+|  | trustee-1 | 2773.1 | 1.0 | 0.0 | 0.0 | 1.5 (6%) | 0.5, 0.0 (1%) | 0, 0.0 | operator 5.4 |
+|  | trustee-2 | 2773.1 | 1.1 | 0.1 | 0.0 | 1.2 (5%) | 0.6, 0.0 (2%) | 0, 0.0 | operator 5.0, replies 0.2 |
+|  | trustee-3 | 2772.9 | 1.2 | 0.4 | 0.0 | 1.4 (5%) | 0.7, 0.0 (6%) | 2, 0.0 | operator 4.6, trustee-2 0.2 |
+|  | trustee-1 | 2780.4 | 2.9 | 0.1 | 0.0 | 5.1 (37%) | 1.8, 0.1 (4%) | 0, 0.0 | replies 0.5 |
+|  | trustee-2 | 2781.6 | 1.9 | 0.2 | 0.0 | 3.2 (23%) | 1.4, 0.1 (6%) | 0, 0.0 | replies 1.4 |
+|  | trustee-3 | 2782.7 | 0.8 | 0.6 | 0.0 | 1.0 (7%) | 1.1, 0.0 (17%) | 0, 0.0 | replies 2.1 |
+| open and serve, 2.8 s | operator | 2784.9 | 0.7 | 0.0 | 0.0 | 0.8 (4%) | 0.4, 1.8 (1%) | 0, 0.0 | replies 1.5, replica 0.6 |
+
+After:
+
+| Phase | Party | Done at | Computing | On link | On disk | CPU s (of cores) | MB in, out (of link) | Disk MB, I/O wait | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| get ready, 2148.3 s | operator | 747.8 | 516.8 | 487.3 | 58.2 | 5579.0 (32%) | 69471.6, 656.0 (26%) | 20309, 104.3 | trustee-3 1043.4, replies 42.6 |
+|  | trustee-1 | 819.1 | 309.9 | 395.8 | 33.3 | 843.0 (10%) | 5023.0, 6.5 (19%) | 6645, 46.4 | trustee-3 1061.6, operator 346.3, replies 1.4 |
+|  | trustee-2 | 831.3 | 248.8 | 758.4 | 6.7 | 696.6 (8%) | 4756.5, 5.1 (35%) | 4238, 18.1 | trustee-3 1084.1, operator 45.0, replies 5.3 |
+|  | trustee-3 | 2148.3 | 38.7 | 2074.6 | 5.8 | 624.2 (7%) | 3903.2, 1.5 (97%) | 852, 27.5 | replies 20.8, operator 8.4 |
+| fence and draft, 5.7 s | operator | 2154.1 | 3.3 | 0.0 | 0.0 | 10.5 (23%) | 1.4, 0.6 (0%) | 190, 0.2 | replies 2.2, trustee-2 0.2 |
+|  | trustee-1 | 2148.5 | 0.9 | 0.0 | 0.0 | 1.2 (5%) | 0.5, 0.0 (1%) | 0, 0.0 | operator 4.7, replies 0.1 |
+|  | trustee-2 | 2148.6 | 1.1 | 0.1 | 0.0 | 1.4 (6%) | 0.9, 0.0 (2%) | 0, 0.0 | operator 4.4, replies 0.1 |
+|  | trustee-3 | 2148.4 | 1.0 | 0.3 | 0.0 | 1.2 (5%) | 0.6, 0.0 (6%) | 0, 0.0 | operator 4.2, trustee-2 0.2 |
+|  | trustee-1 | 2155.4 | 2.7 | 0.1 | 0.0 | 5.0 (41%) | 1.4, 0.1 (4%) | 0, 0.0 | replies 0.2 |
+|  | trustee-2 | 2155.8 | 2.2 | 0.1 | 0.0 | 4.0 (32%) | 1.0, 0.1 (5%) | 0, 0.0 | replies 0.7 |
+|  | trustee-3 | 2157.1 | 0.9 | 0.5 | 0.0 | 1.2 (9%) | 0.9, 0.0 (15%) | 0, 0.0 | replies 1.7 |
+| open and serve, 3.0 s | operator | 2159.5 | 0.9 | 0.0 | 0.0 | 1.0 (4%) | 0.4, 1.8 (0%) | 0, 0.0 | replies 1.5, replica 0.6 |
+
+Half of the parties were ready after 819 s, and the last after 2,148. So the tail is the slowest link alone, which was busy for 97% of it.
+Of the 1,176 MB that went, [the dense form](dense-coding.md) accounts for 976, by the two limits. The other 200 are [waste](waste.md), which fell from 280 MB to 80, and polling for ten minutes less. Those were not separated, and the kill's timing also moves them.
+
+The stop of 22 s in the earlier run did not come back in either. Its operator had kept only 50 GB of the log, so the mirrors probably hashed the rest.
+
+### What stands in the way
+
+The run is within 6% of its limit, so work on its speed ends here.
+
+| Wait | What bounds it | The measurement |
+|---|---|---|
+| The incident | Signatures and seals' roots, which the tree's hashes cover. Fewer would need a new format of log or record. | About 3,050 of the 3,826 MB |
+| A sitting | It sends the mirrors its bases in the stored form. | 1,843 MB, or 16 of its 39 minutes |
+| A spare signer | Its link. The full size was not run again. | 3,826 MB need 5.1 minutes at 100 Mbit/s. A tenth took [51 s, and 57 before](dense-cache.md#a-tenth). |
+
+A ruling from the first entry and the longer history were not run again either.
+
 ## A ruling that reaches the first entry
 
 `--ruling-from-start`, at a hundredth. Each trustee's copy was bounded to 150 MB, a quarter of the log, as its disk would at full size. The third is the one whose check is killed.
