@@ -49,3 +49,7 @@ So the clocks decide. A witness keeps 8,000 rows after three weeks and 67,000 af
 - [A frozen witness held up the base](bugs/crowd-frozen-witness-delays-the-recoverys-base.md). That too takes only one.
 
 The wrong guess about the third was that the search for the last saved round waited for the frozen witnesses. A trace showed 3 s for that, and 25 for what followed.
+
+## One more run
+
+The question, written before it ended: does the command above finish? The shared machine cannot hold it, so the machine that was borrowed for the peak is kept for it.
