@@ -121,7 +121,7 @@ The drill now gives its crowd the lowest priority. Two such runs then had no fai
 
 ## Looked at again, for 0.20.0
 
-0.18.0 once finished only 803 of the 1,000. **The cause is not established, and the thousand have not been run again.** What follows is from 40 or 50 members of 150 holders, on 3 million changes, which gives each chunk about the same load. The machine was busy, so only processor time counts.
+0.18.0 once finished only 803 of the 1,000. **The cause is not established.** What follows is from 40 or 50 members of 150 holders, on 3 million changes, which gives each chunk about the same load. The machine was busy, so only processor time counts.
 
 | Guess | Finding |
 |---|---|
@@ -136,3 +136,8 @@ The drill now gives its crowd the lowest priority. Two such runs then had no fai
 | The victim's 23 s | 170 round trips in turn, each for 32 of its undone changes: 14 s at 80 ms. That is left. |
 
 Two things were mended. Each verdict of a carry cleared a buffer of 64 KiB, and a change with two signatures was left out of the batches. Together they took the members' 69.3 s to 60.6, in one run each.
+
+The thousand then ran once on a quiet machine, with 1f2367f9 and some counters, and were stopped at 420 s. 962 had finished, half of them by 175 s, and no finished list was wrong. At least one watch ended with an error.
+Of 84,049 updates, 2,241 failed, the first since the drill itself had used up its 20,000 descriptors. That probably caused the earlier 179 too.
+Five of the slowest members had pulled 520 to 710 MB, so they seem to have fallen back on the whole log, perhaps as the drill's relays failed. In the first 25 s the mirrors took 20 cores and the replica 9.5, which left the members 5.
+That supports starvation as the cause of the 803, and does not prove it. The drill must need fewer descriptors before this run can judge the product.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Writes had been timed among 1,000 witnesses, but no recovery had run. The aim is that the board's incident finishes with 375 of them bad, and at best that writes stop for 20 s. **No run of that size has been taken to its end yet.** The largest that has is of 200.
+Writes had been timed among 1,000 witnesses, but no recovery had run. The aim is that the board's incident finishes with 375 of them bad, and at best that writes stop for 20 s. [One run](#one-more-run) of that size has finished, with writes stopped for 100 s.
 
 ```sh
 cadastre-drill generate --dir D --attack board --changes 6000000 --records 40000 --holders 300 --witnesses 1000
@@ -37,7 +37,7 @@ So the clocks decide. A witness keeps 8,000 rows after three weeks and 67,000 af
 
 | Option | |
 |---|---|
-| **Fetch them in turns** | Built. It saves no byte, but the fetches end. |
+| **Fetch them in turns** | Built. It saves no byte. The fetches end in its test, but [not all do](#one-more-run) with 1,000 real witnesses. |
 | Only the rows from the base on | Not built. It would spare three quarters at full size. A check also dates the ruling and earlier remarks, and each of those would need its own question. |
 | Each root once, and then only each witness's times | Not built. It would spare most, since 32 of the 53 bytes are the same at every witness, but needs a new call. |
 
@@ -53,3 +53,14 @@ The wrong guess about the third was that the search for the last saved round wai
 ## One more run
 
 The question, written before it ended: does the command above finish? The shared machine cannot hold it, so the machine that was borrowed for the peak is kept for it.
+
+**It finishes, and badly.** That was 86f9a48c. The first update came after 622 s, 21 times the limit, and writes stopped for 99.6 s. None of 5,470 verdicts was wrong, and none of 104,509 updates failed.
+
+| Party | Ready at, s | MB pulled | Of those, after the fence |
+|---|---|---|---|
+| Operator | 34 | 1,601 | 48 |
+| The trustees whose witnesses were off their links | 40 and 38 | 110 and 99 | 5 and 3 |
+| The trustee at 15 Mbit/s | 519 | 1,013 | 172 |
+
+That trustee needs 56 MB of log and base, and about 300 of clocks, and had at most 122 MB on its disk. A run of 1f2367f9 was stopped after 8.5 minutes, with 823 MB pulled and 101 kept, in turns of about 90 s.
+So the clocks probably still run out of time together: on a full link their first bytes come after the 2 s that hold a turn. That was not traced.

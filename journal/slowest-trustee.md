@@ -48,7 +48,7 @@ The goal of a quarter, or 21 s, is **missed**. The trustee still needs 4.5 s bef
 
 ## Where its time goes in 0.20.0
 
-This is one run of 6 million changes and 300,000 records on a busy machine, with the bytes of a second. It took 25.2 s, of which writes stopped for 6.6. The slowest trustee's floor for the new entries is 5.8 s. **The 40 million have not been timed again,** and nothing here was changed.
+This is one run of 6 million changes and 300,000 records on a busy machine, with the bytes of a second. It took 25.2 s, of which writes stopped for 6.6. The slowest trustee's floor for the new entries is 5.8 s. Nothing here was changed. At 40 million the incident takes [0.84 of 0.17.0's time](../docs/figures.md#other-recoveries), where the aim is 0.8: the audit 7.3 s, the ruling 3.8, the draft 1.2, the trustees 7.7, and the rest 7.4.
 
 | The slowest trustee | s | MB |
 |---|---|---|

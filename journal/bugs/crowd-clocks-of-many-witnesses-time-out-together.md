@@ -11,3 +11,5 @@
 **Cost.** Witnesses that drip can hold each turn for up to 3 minutes, in a directory's first audit. The bytes are as many as before: see [the whole recovery](../recovery-among-a-thousand-witnesses.md).
 
 **Test.** `TestTheRowsOfManyWitnessesCrossANarrowLinkInItsOwnTime`.
+
+**Still open.** The fix passes its test, and [did not hold](../recovery-among-a-thousand-witnesses.md#one-more-run) with 1,000 real witnesses. No test shows that yet, only the benchmark.
